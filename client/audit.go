@@ -30,6 +30,12 @@ const (
 	AuditLeaveMaintenance AuditAction = "leave_maintenance"
 	AuditSetInhibit       AuditAction = "set_inhibit"
 	AuditClearInhibit     AuditAction = "clear_inhibit"
+
+	AuditGroupOrder   AuditAction = "group_order"
+	AuditGroupRaise   AuditAction = "group_raise"
+	AuditGroupRelease AuditAction = "group_release"
+	// AuditGroupLevels is no request, and has no source: the controller's output has got other levels, for any cause.
+	AuditGroupLevels AuditAction = "group_levels"
 )
 
 // The states of a feeder. An entry with one of these has no source, and marks the start of that state.
@@ -77,6 +83,16 @@ type AuditEntry struct {
 	SetpointKilowatts *int64 `json:"setpoint_kw,omitzero"`
 	SlotCount         int64  `json:"slot_count,omitzero"`
 	HoldsUntilLowered bool   `json:"holds_until_lowered,omitzero"`
+	// Groups and Amount are those of a command for groups, or of their test. For a release, Amount is the level that remains.
+	Groups []string `json:"groups,omitempty"`
+	Amount *Amount  `json:"amount,omitzero"`
+	// From, Until, IsForced and KeepsSchedule are those of a GroupRequest or a GroupRelease.
+	From          *time.Time `json:"from,omitzero"`
+	Until         *time.Time `json:"until,omitzero"`
+	IsForced      bool       `json:"force,omitzero"`
+	KeepsSchedule bool       `json:"keep_schedule,omitzero"`
+	// Levels has, with AuditGroupLevels, the groups whose level has changed. After a start it has all with a level.
+	Levels []GroupLevel `json:"levels,omitempty"`
 	// Controller is the target of a block or unblock.
 	Controller *Site `json:"controller,omitzero"`
 	// Feeder is the subject of a feeder's state or of an inhibit. It is empty for the inhibit of the whole site.

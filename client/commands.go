@@ -43,12 +43,14 @@ type CommandResult struct {
 	// Balance is that of the output after an order, or of an output of 0 kW for a release.
 	// It is nil for other commands, and without a shortfall, an absent site, or known or unknown stranded load.
 	Balance *Balance `json:"balance,omitzero"`
+	// Groups has the groups of a command for groups. After any other order or release, it has those that stay ordered.
+	Groups []Group `json:"groups,omitempty"`
 	// RestoreStepKilowatts is set if the output still has to fall: by at most that much, once in RestoreIntervalMilliseconds.
 	RestoreStepKilowatts        int64 `json:"restore_step_kw,omitzero"`
 	RestoreIntervalMilliseconds int64 `json:"restore_interval_ms,omitzero"`
 }
 
-// ReleaseHolds ends every hold, standing proposal and order in the cluster.
+// ReleaseHolds ends every hold and standing proposal, and the grid-wide order. The orders of groups stay.
 func (c *Client) ReleaseHolds(ctx context.Context) (CommandResult, error) {
 	return c.executeCommand(ctx, http.MethodPost, "/v1/release", nil)
 }

@@ -86,10 +86,13 @@ type Fleet struct {
 	// Valid and Shadow are those of the controller's Output.
 	Valid  bool `json:"valid"`
 	Shadow bool `json:"shadow"`
-	// OutputKilowatts is the load that equipment is to shed, and OrderKilowatts the operator's order, if there is one.
-	// Both are nil if the controller is not armed.
+	// OutputKilowatts is the load that equipment is to shed, for the grid and the groups together, and OrderKilowatts
+	// the operator's grid-wide order, if there is one. Both are nil if the controller is not armed.
 	OutputKilowatts *int64 `json:"output_kw"`
 	OrderKilowatts  *int64 `json:"order_kw"`
+	// GroupKilowatts is the part of OutputKilowatts that the Levels of groups ask for.
+	GroupKilowatts int64        `json:"group_kw,omitzero"`
+	Levels         []GroupLevel `json:"levels,omitempty"`
 	// NeedsCommand and Restoring are those of Status, and false if the controller is not armed.
 	NeedsCommand bool `json:"needs_command,omitzero"`
 	Restoring    bool `json:"restoring,omitzero"`

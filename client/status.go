@@ -6,12 +6,16 @@ import "time"
 type Output struct {
 	// Slot is 0 and all kilowatt values are nil until a slot was applied.
 	Slot int64 `json:"slot"`
-	// SetpointKilowatts is the output that equipment follows. It is 0 in shadow mode.
+	// SetpointKilowatts is the grid-wide output that equipment follows. It is 0 in shadow mode.
 	SetpointKilowatts *int64 `json:"setpoint_kw"`
-	// ShareKilowatts is this site's part of SetpointKilowatts. It is nil if the configuration lists no sheddable load.
+	// TotalKilowatts adds the levels of the groups to it. It is nil without groups.
+	TotalKilowatts *int64 `json:"total_kw,omitzero"`
+	// Levels has the groups with a level above 0 kW, also in shadow mode.
+	Levels []GroupLevel `json:"levels,omitempty"`
+	// ShareKilowatts is this site's part of the grid-wide output and of the levels. It is nil if the configuration lists no sheddable load.
 	ShareKilowatts *int64 `json:"share_kw"`
 	Shadow         bool   `json:"shadow"`
-	// IntendedKilowatts and IntendedShareKilowatts are the two values above as they would be without shadow mode.
+	// IntendedKilowatts and IntendedShareKilowatts are the setpoint and the share as they would be without shadow mode.
 	IntendedKilowatts      *int64 `json:"intended_kw"`
 	IntendedShareKilowatts *int64 `json:"intended_share_kw"`
 	KnownDepth             int    `json:"known_depth"`
@@ -131,7 +135,7 @@ type Counters struct {
 	ConflictingDecisions uint64 `json:"conflicting_decisions"`
 }
 
-// Status is a controller's state at one instant. No slice in it is nil.
+// Status is a controller's state at one instant. No slice in it is nil, except those about groups.
 type Status struct {
 	ID   int    `json:"id"`
 	Name string `json:"name,omitempty"`
@@ -162,6 +166,8 @@ type Status struct {
 	Holds    []Hold    `json:"holds"`
 	Order    *Hold     `json:"order"`
 	Blocked  []Site    `json:"blocked"`
+	// GroupOrders has the started and the scheduled orders of all groups, as of the newest decision.
+	GroupOrders []GroupOrder `json:"group_orders,omitempty"`
 	// Restoring is true while the restoration policy keeps the output above the setpoint and the holds.
 	Restoring bool `json:"restoring"`
 	// RetainedKilowatts is what a refused slot keeps of the last setpoint.

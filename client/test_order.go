@@ -26,6 +26,17 @@ type TestOrderResult struct {
 	// a feeder table, and if the reports of the slot are incomplete. Inoperable has up to eight of those sites.
 	InoperableCount *int             `json:"inoperable_count"`
 	Inoperable      []InoperableSite `json:"inoperable,omitempty"`
+	// Shares has, for a test of groups, each of their sites. All other fields then cover only those sites, and
+	// EstimatedKilowatts is the sum of RiseKilowatts over those that would follow.
+	Shares []TestShare `json:"shares,omitempty"`
+}
+
+// TestShare is what one site would shed after an order, beside the present orders and outside shadow mode.
+type TestShare struct {
+	Site
+	ShareKilowatts int64 `json:"share_kw"`
+	// RiseKilowatts is the difference from the site's present share.
+	RiseKilowatts int64 `json:"rise_kw"`
 }
 
 // InoperableReason is why a site would move no breaker.

@@ -81,6 +81,8 @@ type Slot struct {
 	ProposerName      string `json:"proposer_name,omitempty"`
 	// OutputKilowatts is the output that the slot leaves, also in shadow mode. It is nil for a slot that is never applied.
 	OutputKilowatts *int64 `json:"output_kw,omitzero"`
+	// Levels completes the output in a cluster with groups. It is nil if the controller has fetched the slot from a peer.
+	Levels []GroupLevel `json:"levels,omitzero"`
 	// Round is 0 for a pending slot and for one that background recovery closed. It is 1 for a slot that the stride refused.
 	Round      int `json:"round"`
 	KnownDepth int `json:"known_depth"`
@@ -161,6 +163,7 @@ const (
 	// EventKnown: Slot, Depth, Excluded, LatencyMilliseconds. Each depth has its own event, also after EventCertified.
 	EventKnown EventType = "known"
 	// EventApplied: Slot, SetpointKilowatts (the output that equipment follows), LatencyMilliseconds, and in shadow mode IntendedKilowatts.
+	// In a cluster with groups also TotalKilowatts and Levels.
 	EventApplied EventType = "applied"
 	// EventFenced: Reason.
 	EventFenced EventType = "fenced"
@@ -187,13 +190,16 @@ type Event struct {
 	Slot              int64     `json:"slot,omitzero"`
 	SetpointKilowatts *int64    `json:"setpoint_kw,omitzero"`
 	IntendedKilowatts *int64    `json:"intended_kw,omitzero"`
-	Output            *Output   `json:"output,omitzero"`
-	Armed             *bool     `json:"armed,omitzero"`
-	Proposer          *int      `json:"proposer,omitzero"`
-	Round             *int      `json:"round,omitzero"`
-	Depth             int       `json:"depth,omitzero"`
-	Excluded          []int     `json:"excluded,omitzero"`
-	MissingCount      *int      `json:"missing_count,omitzero"`
+	// TotalKilowatts and Levels are those of Output.
+	TotalKilowatts *int64       `json:"total_kw,omitzero"`
+	Levels         []GroupLevel `json:"levels,omitempty"`
+	Output         *Output      `json:"output,omitzero"`
+	Armed          *bool        `json:"armed,omitzero"`
+	Proposer       *int         `json:"proposer,omitzero"`
+	Round          *int         `json:"round,omitzero"`
+	Depth          int          `json:"depth,omitzero"`
+	Excluded       []int        `json:"excluded,omitzero"`
+	MissingCount   *int         `json:"missing_count,omitzero"`
 	// LatencyMilliseconds is Time minus the start of Slot.
 	LatencyMilliseconds float64 `json:"latency_ms,omitzero"`
 	Reason              string  `json:"reason,omitzero"`

@@ -93,6 +93,7 @@ func formatAuditAction(entry client.AuditEntry) string {
 	if entry.SetpointKilowatts != nil {
 		text += fmt.Sprintf(" %d kW", *entry.SetpointKilowatts)
 	}
+	text += formatGroupTerms(&entry)
 	if entry.HoldsUntilLowered {
 		text += " until lowered"
 	} else if entry.SlotCount != 0 {
@@ -109,6 +110,9 @@ func formatAuditEntry(entry client.AuditEntry) string {
 	if entry.Action.IsFeederState() {
 		return escapeForTerminal(fmt.Sprintf("%d %s %s %q, %d kW",
 			entry.Sequence, timeText, entry.Action, entry.Feeder, entry.LoadKilowatts))
+	}
+	if entry.Action == client.AuditGroupLevels {
+		return fmt.Sprintf("%d %s %s, slot %d", entry.Sequence, timeText, formatAuditAction(entry), entry.Slot)
 	}
 	text := fmt.Sprintf("%d %s %s:%s %s: %s", entry.Sequence, timeText, entry.Interface, entry.Source, formatAuditAction(entry), entry.Outcome)
 	if entry.Slot != 0 {

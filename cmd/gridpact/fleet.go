@@ -14,7 +14,7 @@ import (
 func newFleetCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "fleet", Short: "Print the ordered, shed and missing load of all sites, and their states", Args: cobra.NoArgs,
-		Example: "  gridpact fleet --zones\n  gridpact fleet --sites absent --zone North\n  gridpact fleet --feeders --zone North",
+		Example: "  gridpact fleet --groups\n  gridpact fleet --zones\n  gridpact fleet --sites absent --zone North\n  gridpact fleet --feeders --zone North",
 	}
 	var query client.FleetQuery
 	flags := command.Flags()
@@ -24,7 +24,18 @@ func newFleetCommand() *cobra.Command {
 	flags.StringVar(&query.Name, "name", "", "list the sites whose names contain this text")
 	fetchesFeeders := flags.Bool("feeders", false, "ask the selected sites, or all, for their measured load and feeders")
 	command.MarkFlagsMutuallyExclusive("feeders", "zones")
+	listsGroups := flags.Bool("groups", false, "list the load groups, with their levels, shed load and schedules")
+	for _, other := range []string{"zones", "sites", "zone", "name", "feeders"} {
+		command.MarkFlagsMutuallyExclusive("groups", other)
+	}
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
+		if *listsGroups {
+			list, err := controller.ListGroups(command.Context())
+			if err != nil {
+				return err
+			}
+			return printReply(command, printsJSON, list, formatGroupList(&list))
+		}
 		if *fetchesFeeders {
 			sites, err := controller.FetchFeeders(command.Context(), query)
 			if err != nil {

@@ -25,7 +25,7 @@ func TestOperatorCommands(t *testing.T) {
 		runCommand(t, arguments+" "+controller.address, 0, substring)
 	}
 	for arguments, substring := range map[string]string{
-		"release 2": "unknown command", "order": "1 arg", "order 60MW": "integer", "order 100000001": "0 to 100000000",
+		"release 2": "unknown command", "order": "1 arg", "order 60,000": "integer", "order 100000001": "0 to 100000000",
 		"order 1 --slot-count 0": "at least 1", "order 1 --slot-count=-1": "slot_count=-1", "block Z": "0 to 2",
 	} {
 		runCommand(t, arguments+" "+controller.address, exitUsage, substring)

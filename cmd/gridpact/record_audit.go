@@ -38,8 +38,8 @@ func (r *rangeReport) gatherAudit(ctx context.Context, source auditSource, site 
 	for _, entry := range entries {
 		if entry.Action.IsFeederState() {
 			feederStates = append(feederStates, entry)
-		} else if entry.IsRewound {
-			continue // It did not arrive in the range.
+		} else if entry.IsRewound || entry.Action == client.AuditGroupLevels {
+			continue // It is no request that has arrived in the range.
 		} else if entry.Origin != nil {
 			r.copies.AddEntry(entry)
 		} else if received = append(received, entry); record.IsCommand(&entry) {

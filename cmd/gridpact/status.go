@@ -127,6 +127,9 @@ func (t *statusText) addOutput(status client.Status) {
 		if output.IntendedKilowatts != nil {
 			text += fmt.Sprintf("; otherwise the output would be %d kW", *output.IntendedKilowatts)
 		}
+		if len(output.Levels) > 0 {
+			text += " plus the levels of the groups"
+		}
 		if output.IntendedShareKilowatts != nil {
 			text += fmt.Sprintf(", %d kW of it at this site", *output.IntendedShareKilowatts)
 		}
@@ -145,7 +148,11 @@ func formatOutput(output client.Output) string {
 	if output.Valid {
 		validity = "valid until " + formatOptionalTime(output.ValidUntil)
 	}
-	text := fmt.Sprintf("%d kW, %s; from slot %d at depth %d", *output.SetpointKilowatts, validity, output.Slot, output.KnownDepth)
+	load := formatKilowatts(*output.SetpointKilowatts)
+	if len(output.Levels) > 0 {
+		load = fmt.Sprintf("%d kW (grid-wide %s; %s)", *output.TotalKilowatts, load, dashboard.DescribeLevels(output.Levels, formatKilowatts))
+	}
+	text := fmt.Sprintf("%s, %s; from slot %d at depth %d", load, validity, output.Slot, output.KnownDepth)
 	if output.AgeMilliseconds != nil {
 		text += fmt.Sprintf(", %v old", time.Duration(*output.AgeMilliseconds)*time.Millisecond)
 	}
@@ -162,6 +169,7 @@ func (t *statusText) addShedding(status client.Status) {
 	if request := status.UnservedRequest; request != nil {
 		t.addLine("NOT SERVED", "this site has asked for at least %d kW since %s", request.Kilowatts, formatSlotStart(request.SinceSlot))
 	}
+	t.addGroupOrders(status.GroupOrders)
 	if status.IsSheddingStateUnknown {
 		t.addLine("Holds", "unknown, as are the order and the blocks: no slot has been applied since the start")
 		return

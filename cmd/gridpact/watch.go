@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 )
 
 func newWatchCommand() *cobra.Command {
@@ -77,6 +78,7 @@ func formatEvent(event client.Event) string {
 	}
 	for _, field := range [][2]string{
 		{" setpoint_kw=", formatOptionalValue(event.SetpointKilowatts)},
+		{" total_kw=", formatOptionalValue(event.TotalKilowatts)},
 		{" intended_kw=", formatOptionalValue(event.IntendedKilowatts)},
 		{" armed=", formatOptionalValue(event.Armed)},
 		{" proposer=", formatOptionalValue(event.Proposer)},
@@ -87,6 +89,9 @@ func formatEvent(event client.Event) string {
 		if field[1] != "" {
 			text += field[0] + field[1]
 		}
+	}
+	if len(event.Levels) > 0 {
+		text += fmt.Sprintf(" levels=%q", dashboard.DescribeLevels(event.Levels, formatKilowatts))
 	}
 	if event.Output != nil {
 		text += " " + formatOutput(*event.Output)

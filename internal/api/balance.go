@@ -9,12 +9,13 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 )
 
-// computeBalance returns the balance of the cluster in status at a decided output of outputKilowatts.
+// computeBalance returns the balance of the cluster in status at a decided grid-wide output of outputKilowatts.
 func computeBalance(configuration *backend.Configuration, status *model.Status, outputKilowatts uint32) client.Balance {
 	cluster := &configuration.GetOutputConfiguration(status.Output).Cluster
-	table, outputKilowatts := shares.NewTable(cluster), shares.GetEquipmentKilowatts(cluster, outputKilowatts)
+	output := shares.GetEquipmentOutput(cluster, model.Output{Kilowatts: outputKilowatts, Levels: status.Output.Levels})
+	var cache shares.Cache
 	balance := client.Balance{
-		ShortfallKilowatts: int64(shares.GetShortfall(cluster, outputKilowatts)), Sites: []client.AbsentSite{},
+		ShortfallKilowatts: shares.GetOutputShortfall(cluster, output), Sites: []client.AbsentSite{},
 		UnnamedSiteCount: status.UnnamedSiteCount,
 	}
 	if status.Feeders.FeederCount > 0 {
@@ -30,10 +31,8 @@ func computeBalance(configuration *backend.Configuration, status *model.Status, 
 			site.LastMinKilowatts, site.LastMaxKilowatts = new(int64(absent.MinKilowatts)), new(int64(absent.MaxKilowatts))
 		}
 		isInMaintenance := roster.Set(status.InMaintenance).Contains(absent.ID)
-		if table.GetTotalLoad() == 0 {
-			site.Deviation = computeDeviation(absent, outputKilowatts, isInMaintenance)
-		} else {
-			site.Deviation = computeDeviation(absent, table.GetShare(absent.ID, outputKilowatts), isInMaintenance)
+		site.Deviation = computeDeviation(absent, cache.GetSiteKilowatts(cluster, absent.ID, output), isInMaintenance)
+		if cache.GetTable(cluster).GetTotalLoad() > 0 {
 			balance.UntakenKilowatts += site.UntakenKilowatts
 			balance.UnconfirmedKilowatts += site.UnconfirmedKilowatts
 			balance.StrandedKilowatts += site.StrandedKilowatts

@@ -23,11 +23,16 @@ type integerField struct {
 	keywords []string
 	// isMeasurement makes the key take any number, which is rounded, or null for nullMeasurement.
 	isMeasurement bool
+	// parse, unless nil, converts the key's value in place of all the above.
+	parse func(key string, value json.RawMessage) (int64, error)
 }
 
 const nullMeasurement = math.MinInt64 + 1
 
 func (f integerField) parseValue(value json.RawMessage) (int64, error) {
+	if f.parse != nil {
+		return f.parse(f.key, value)
+	}
 	if number := new(float64); f.isMeasurement && json.Unmarshal(value, &number) == nil {
 		if number == nil {
 			return nullMeasurement, nil

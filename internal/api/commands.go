@@ -95,15 +95,17 @@ func (s *service) executeCommand(request *http.Request, command model.Command) (
 	}
 	status, _ := s.backend.GetStatus(ctx) // The command is decided even if the controller is stopping.
 	result := client.CommandResult{Slot: int64(slot), NotArmedReason: status.Reason}
+	isForGroups := command.Kind.IsForGroups()
 	// The output of a controller that is not armed precedes the command.
 	isFallPending := status.Shedding.IsRestoring || command.Kind == model.CommandRelease && status.Output.Kilowatts > 0 && !status.Output.Armed
-	if policy := &s.backend.GetConfiguration().Cluster.Policy; isFallPending && policy.RestoreStepKilowatts > 0 {
+	if policy := &s.backend.GetConfiguration().Cluster.Policy; isFallPending && policy.RestoreStepKilowatts > 0 && !isForGroups {
 		result.RestoreStepKilowatts = int64(policy.RestoreStepKilowatts)
 		result.RestoreIntervalMilliseconds = max(policy.RestoreInterval, model.SlotDuration).Milliseconds()
 	}
-	if command.Kind == model.CommandOrder || command.Kind == model.CommandRelease {
+	if isForGroups || command.Kind == model.CommandOrder || command.Kind == model.CommandRelease {
+		result.Groups = s.listAffectedGroups(&command, &status)
 		kilowatts := command.Kilowatts
-		if command.Kind == model.CommandOrder {
+		if command.Kind != model.CommandRelease {
 			// The order is applied by now, and holds or an additive order can make the output higher.
 			kilowatts = max(kilowatts, status.Output.Kilowatts)
 		}

@@ -57,19 +57,20 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 		addWarning(len(current.ListMembersWithoutKey()) == 0, consequence, len(unkeyed), name)
 		addWarning(len(after.Removed) > len(before.Removed), "rotate the cluster key to revoke the removed sites: "+consequence, len(unkeyed), name)
 	}
-	kilowatts := status.Output.Kilowatts
+	output := status.Output.GetOutput()
+	kilowatts := shares.SumOutput(before, output)
 	addWarning(!before.Policy.IsShadow && after.Policy.IsShadow, "entering shadow mode shows 0 kW to all equipment; the output is %d kW now", kilowatts)
 	addWarning(before.Policy.IsShadow && !after.Policy.IsShadow, "leaving shadow mode ends all holds and orders, and the next proposal sheds real load")
-	addWarning(kilowatts > 0 && !slices.Equal(before.Policy.SheddableKilowatts, after.Policy.SheddableKilowatts), "the sites' shares of the output of %d kW change at once", kilowatts)
-	restored, shortfall := shares.SumRestoredLoad(before, after, kilowatts), shares.GetShortfall(after, kilowatts)
+	sharesBefore, sharesAfter := shares.DivideOutput(before, output).SiteKilowatts, shares.DivideOutput(after, output).SiteKilowatts
+	haveLoadsChanged := !slices.Equal(before.Policy.SheddableKilowatts, after.Policy.SheddableKilowatts)
+	addWarning(kilowatts > 0 && (haveLoadsChanged || !slices.Equal(sharesBefore, sharesAfter)), "the sites' shares of the output of %d kW change at once", kilowatts)
+	restored, shortfall := sumRestoredLoad(before, after, output), shares.GetOutputShortfall(after, output)
 	addWarning(restored > 0, "equipment restores %d kW at once", restored)
 	addWarning(shortfall > 0, "the output then exceeds the total sheddable load by %d kW", shortfall)
-	if stranded := sumShares(before, slices.DeleteFunc(before.ListMembers(), after.IsMember), kilowatts); stranded != nil {
+	if stranded := sumShares(before, slices.DeleteFunc(before.ListMembers(), after.IsMember), output); stranded != nil {
 		addWarning(*stranded > 0, "the removed sites have %d kW shed, which stays shed at those that are down or cut off", *stranded)
 	}
-	loadBefore, loadAfter := backend.SumSheddableLoad(before, before.ListMembers()...), backend.SumSheddableLoad(after, after.ListMembers()...)
-	loadBefore += int64(before.GetMemberFeeders().SumSheddableKilowatts())
-	loadAfter += int64(after.GetMemberFeeders().SumSheddableKilowatts())
+	loadBefore, loadAfter := sumClusterLoad(before), sumClusterLoad(after)
 	addWarning(loadBefore == int64(after.MaxSetpointKilowatts) && loadAfter != loadBefore, "max_setpoint_kw stays %d, although the sheddable loads now sum to %d kW", loadBefore, loadAfter)
 	removesFeeders := slices.ContainsFunc(before.Policy.Feeders, func(f model.Feeder) bool { return before.IsMember(f.Site) && !after.IsMember(f.Site) })
 	addWarning(removesFeeders, "the open breakers of the removed sites stay open until they are closed locally, and other feeders replace them")
@@ -87,4 +88,18 @@ func listConsequences(current, next *config.Config, status *model.Status) []stri
 	addWarning(slices.ContainsFunc(before.Committee, func(id model.NodeID) bool { return !after.IsMember(id) }),
 		"keep the removed acceptors running until `gridpact status` shows no change in progress, and `gridpact slots` no pending slot")
 	return warnings
+}
+
+// sumRestoredLoad is shares.SumRestoredLoad for an output that can have levels.
+func sumRestoredLoad(before, after *model.Cluster, output model.Output) (kilowatts uint64) {
+	if output.Levels == "" {
+		return shares.SumRestoredLoad(before, after, output.Kilowatts)
+	}
+	var cache shares.Cache
+	for _, id := range after.ListMembers() {
+		shareBefore := cache.GetSiteKilowatts(before, id, shares.GetEquipmentOutput(before, output))
+		shareAfter := cache.GetSiteKilowatts(after, id, shares.GetEquipmentOutput(after, output))
+		kilowatts += uint64(shareBefore - min(shareBefore, shareAfter))
+	}
+	return kilowatts
 }

@@ -34,6 +34,9 @@ func convertRecord(current *backend.Configuration, record model.SlotRecord) clie
 	if record.HasOutput {
 		slot.OutputKilowatts = new(int64(record.OutputKilowatts))
 	}
+	if record.HasOutput && record.HasLevels {
+		slot.Levels = append([]client.GroupLevel{}, backend.ConvertLevels(&configuration.Cluster, record.Levels)...)
+	}
 	if record.Present {
 		slot.State = client.StateDecided
 		slot.SetpointKilowatts = new(int64(record.Kilowatts))
@@ -95,6 +98,8 @@ func convertEvent(configuration *backend.Configuration, id string, event *model.
 	case client.EventApplied:
 		configuration = configuration.GetOutputConfiguration(model.Actuation{Slot: event.Slot, Epoch: event.Epoch})
 		reply.SetpointKilowatts = new(int64(shares.GetEquipmentKilowatts(&configuration.Cluster, event.Decision.OutputKilowatts)))
+		output := model.Output{Kilowatts: event.Decision.OutputKilowatts, Levels: event.Levels}
+		reply.TotalKilowatts, reply.Levels = describeLevels(&configuration.Cluster, output)
 		if configuration.Cluster.Policy.IsShadow {
 			reply.IntendedKilowatts = new(int64(event.Decision.OutputKilowatts))
 		}

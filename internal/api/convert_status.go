@@ -49,7 +49,7 @@ func (s *service) convertStatus(status model.Status) client.Status {
 		Weak:                     convertIDs(status.Weak),
 		CountedOut:               convertIDs(countedOut),
 		CountedOutLoadKilowatts:  sumSheddableLoad(&configuration.Cluster, countedOut),
-		CountedOutShareKilowatts: sumShares(&configuration.GetOutputConfiguration(status.Output).Cluster, countedOut, status.Output.Kilowatts),
+		CountedOutShareKilowatts: sumShares(&configuration.GetOutputConfiguration(status.Output).Cluster, countedOut, status.Output.GetOutput()),
 		Balance:                  computeBalance(configuration, &status, status.Output.Kilowatts),
 		PeerProblems:             []client.PeerProblem{},
 		Counters:                 client.Counters(status.Counters),
@@ -61,6 +61,9 @@ func (s *service) convertStatus(status model.Status) client.Status {
 	}
 	reply.Committee = convertCommittee(configuration, &status)
 	reply.Balance.Feeders = computeFeederBalance(configuration, &status)
+	for _, order := range status.GroupOrders {
+		reply.GroupOrders = append(reply.GroupOrders, convertGroupOrder(&configuration.Cluster, order))
+	}
 	for _, role := range status.Roles {
 		reply.Roles = append(reply.Roles, string(role))
 	}
@@ -99,6 +102,7 @@ func convertOutput(configuration *backend.Configuration, actuation model.Actuati
 		return reply
 	}
 	reply.SetpointKilowatts, reply.IntendedKilowatts = new(int64(output.EquipmentKilowatts)), new(int64(output.Kilowatts))
+	reply.TotalKilowatts, reply.Levels = describeLevels(&configuration.GetOutputConfiguration(actuation).Cluster, actuation.GetOutput())
 	reply.AgeMilliseconds = new(int64(max(currentSlot-output.Slot, 0)) * model.SlotDuration.Milliseconds())
 	if output.HasShare {
 		reply.ShareKilowatts, reply.IntendedShareKilowatts = new(int64(output.ShareKilowatts)), new(int64(output.IntendedShareKilowatts))
@@ -114,15 +118,17 @@ func sumSheddableLoad(cluster *model.Cluster, ids []model.NodeID) *int64 {
 	return new(backend.SumSheddableLoad(cluster, ids...))
 }
 
-// sumShares returns the part of outputKilowatts that the equipment of the controllers ids is to shed, or nil if cluster lists no sheddable load.
-func sumShares(cluster *model.Cluster, ids []model.NodeID, outputKilowatts uint32) *int64 {
+// sumShares returns the part of output that the equipment of the controllers ids is to shed, or nil if cluster lists no sheddable load.
+func sumShares(cluster *model.Cluster, ids []model.NodeID, output model.Output) *int64 {
 	if len(cluster.Policy.SheddableKilowatts) == 0 {
 		return nil
 	}
 	var sum int64
+	siteKilowatts := shares.DivideOutput(cluster, shares.GetEquipmentOutput(cluster, output)).SiteKilowatts
 	for _, id := range ids {
-		share, _ := shares.GetShare(cluster, id, shares.GetEquipmentKilowatts(cluster, outputKilowatts))
-		sum += int64(share)
+		if int(id) < len(siteKilowatts) {
+			sum += int64(siteKilowatts[id])
+		}
 	}
 	return &sum
 }

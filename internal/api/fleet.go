@@ -23,20 +23,20 @@ var siteStates = []client.SiteState{
 type fleetBuilder struct {
 	configuration *backend.Configuration
 	status        *model.Status
-	// outputCluster is that of the applied slot. It gives shareTable and the shadow mode of outputKilowatts.
-	outputCluster   *model.Cluster
-	shareTable      shares.Table
-	outputKilowatts uint32
-	absences        map[model.NodeID]model.AbsentSite
-	problems        map[model.NodeID]string
+	// outputCluster is that of the applied slot. It gives the shares, and the shadow mode of output.
+	outputCluster *model.Cluster
+	shares        shares.Cache
+	output        model.Output
+	absences      map[model.NodeID]model.AbsentSite
+	problems      map[model.NodeID]string
 }
 
 func newFleetBuilder(configuration *backend.Configuration, status *model.Status) *fleetBuilder {
 	cluster := &configuration.GetOutputConfiguration(status.Output).Cluster
 	b := &fleetBuilder{
-		configuration: configuration, status: status, outputCluster: cluster, shareTable: shares.NewTable(cluster),
-		outputKilowatts: shares.GetEquipmentKilowatts(cluster, status.Output.Kilowatts),
-		absences:        map[model.NodeID]model.AbsentSite{}, problems: map[model.NodeID]string{},
+		configuration: configuration, status: status, outputCluster: cluster,
+		output:   shares.GetEquipmentOutput(cluster, status.Output.GetOutput()),
+		absences: map[model.NodeID]model.AbsentSite{}, problems: map[model.NodeID]string{},
 	}
 	for _, site := range status.AbsentSites {
 		b.absences[site.ID] = site
@@ -78,7 +78,7 @@ func buildFleet(configuration *backend.Configuration, status *model.Status, quer
 			IsAtLimit: totals.IsWindowAtLimit, IsLoadImplausible: totals.IsLoadFactorClamped, FeederDetails: convertFeederDetails(totals),
 		}
 		if b.isCurrent() {
-			fleet.FleetLoad, fleet.UnknownShareCount = convertFeederTotals(totals, selectNewerOutput(status, b.outputKilowatts)), totals.UnknownSiteCount
+			fleet.FleetLoad, fleet.UnknownShareCount = convertFeederTotals(totals, selectNewerOutput(status, b.output.Kilowatts)), totals.UnknownSiteCount
 		}
 	}
 	if query.ListsZones {
@@ -99,7 +99,10 @@ func (b *fleetBuilder) buildHeader() client.Fleet {
 	}
 	fleet.UnnamedSiteCount = status.UnnamedSiteCount
 	fleet.NeedsCommand, fleet.Restoring = status.Shedding.NeedsCommand, status.Shedding.IsRestoring
-	if fleet.OutputKilowatts = new(int64(b.outputKilowatts)); status.Shedding.HasOrder {
+	fleet.OutputKilowatts = new(shares.SumOutput(b.outputCluster, b.output))
+	fleet.GroupKilowatts = *fleet.OutputKilowatts - int64(b.output.Kilowatts)
+	fleet.Levels = backend.ConvertLevels(b.outputCluster, status.Output.Levels)
+	if status.Shedding.HasOrder {
 		fleet.OrderKilowatts = new(int64(status.Shedding.Order.Kilowatts))
 	}
 	return fleet
@@ -132,10 +135,10 @@ func (b *fleetBuilder) buildSite(id model.NodeID) client.FleetSite {
 		Site: convertSite(b.configuration, id), Zone: getZoneName(b.configuration, b.configuration.Cluster.Zones[id]),
 		State: b.getState(id), Problem: b.problems[id],
 	}
-	if !b.isCurrent() || b.shareTable.GetTotalLoad() == 0 {
+	if !b.isCurrent() || b.shares.GetTable(b.outputCluster).GetTotalLoad() == 0 {
 		return site
 	}
-	share, available := b.shareTable.GetShare(id, b.outputKilowatts), backend.SumSheddableLoad(b.outputCluster, id)
+	share, available := b.shares.GetSiteKilowatts(b.outputCluster, id, b.output), backend.SumSheddableLoad(b.outputCluster, id)
 	var deviation client.Deviation
 	var shortfall int64
 	if absence := b.absences[id]; site.State != client.SiteLive {

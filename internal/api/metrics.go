@@ -50,7 +50,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addVersion(c.getVersion(&status))
 	sink.addOutput(configuration, status)
 	sink.addShedding(status.Shedding)
-	sink.addCountedOut(&configuration.GetOutputConfiguration(status.Output).Cluster, c.events.getCountedOut(), status.Output.Kilowatts)
+	sink.addCountedOut(&configuration.GetOutputConfiguration(status.Output).Cluster, c.events.getCountedOut(), status.Output.GetOutput())
 	if !status.Shedding.IsUnknown && status.Feeders.FeederCount == 0 {
 		sink.addBalance(computeBalance(configuration, &status, status.Output.Kilowatts))
 	}

@@ -92,6 +92,8 @@ func convertRequestError(err error) error {
 	switch {
 	case errors.Is(err, model.ErrCommandRepeated):
 		return jsonreply.NewError(http.StatusGatewayTimeout, "%v", err)
+	case errors.Is(err, model.ErrUnknownGroup), errors.Is(err, model.ErrInvalidAmount), errors.Is(err, model.ErrInvalidTime):
+		return jsonreply.NewError(http.StatusBadRequest, "%v", err)
 	case errors.Is(err, model.ErrRefused), errors.Is(err, model.ErrCommandExpired), errors.Is(err, model.ErrCommandSuperseded):
 		return jsonreply.NewError(http.StatusConflict, "%v", err)
 	case errors.Is(err, inbound.ErrOrderUnknown):

@@ -75,6 +75,7 @@ func (s *service) newHandler() http.Handler {
 	mux.Handle("/v1/order/test", handlersByMethod{
 		http.MethodPost: s.requireRole(tokens.RoleAdmin, jsonreply.NewHandler(s.runTestOrder)),
 	})
+	mux.Handle(groupCommandPattern, s.newGroupCommandHandler())
 	mux.Handle("/v1/blocked/{controller}", handlersByMethod{
 		http.MethodPut:    s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandBlock)),
 		http.MethodDelete: s.requireRole(tokens.RoleAdmin, s.newBlockHandler(model.CommandUnblock)),
@@ -98,6 +99,7 @@ func (s *service) newHandler() http.Handler {
 	mux.Handle("/v1/audit", s.newLaneRoute(readLane, jsonreply.NewHandler(s.listAuditEntries)))
 	mux.Handle("/v1/cluster", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getCluster)))
 	mux.Handle("/v1/fleet", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getFleet)))
+	mux.Handle("/v1/groups", s.newLaneRoute(readLane, jsonreply.NewHandler(s.listGroups)))
 	mux.Handle("/fleet/snapshot", s.newLaneRoute(readLane, jsonreply.NewHandler(s.getFleetSnapshot)))
 	mux.Handle("/fleet", s.newLaneRoute(readLane, fleetview.ServePage))
 	mux.Handle("/v1/epochs", s.newLaneRoute(readLane, jsonreply.NewHandler(s.listEpochs)))

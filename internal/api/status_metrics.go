@@ -115,8 +115,8 @@ func (s metricSink) addUnservedRequest(request *client.UnservedRequest, currentS
 	s.addGauge("request_unserved_seconds", "Time for which this site has asked for more than the output, or 0.", waitingTime.Seconds())
 }
 
-func (s metricSink) addCountedOut(cluster *model.Cluster, countedOut []model.NodeID, outputKilowatts uint32) {
-	s.addPower("counted_out_share_watts", "Part of the output that falls on the controllers that the newest mark counted out.", sumShares(cluster, countedOut, outputKilowatts))
+func (s metricSink) addCountedOut(cluster *model.Cluster, countedOut []model.NodeID, output model.Output) {
+	s.addPower("counted_out_share_watts", "Part of the output that falls on the controllers that the newest mark counted out.", sumShares(cluster, countedOut, output))
 	s.addGauge("counted_out_controllers", "Controllers that the newest mark counted out.", float64(len(countedOut)))
 	s.addPower("counted_out_load_watts", "Sheddable load of the controllers that the newest mark counted out.", sumSheddableLoad(cluster, countedOut))
 }

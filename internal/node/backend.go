@@ -118,5 +118,6 @@ func (n *Node) runAuditLog(ctx context.Context) {
 	})
 	defer n.hub.ObserveEvents(n.copyAppliedCommand)()
 	defer n.hub.ObserveEvents(n.auditFeederEvent)()
+	defer n.hub.ObserveEvents(n.newLevelAuditor())()
 	n.auditLog.Run(stopped, getHistorySyncOffset(n.options.ID))
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
-	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
 	"github.com/mistral-grid/gridpact/internal/backend/replytimeout"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
@@ -31,7 +30,7 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 		status, _ := n.GetStatus(ctx)
 		err = fmt.Errorf("%w: it is not armed, so the order would shed nothing now: %s", model.ErrUndeliverable, status.Reason)
 	}
-	audited := auditlog.Command{Command: command, TargetName: n.GetConfiguration().GetName(command.Target)}
+	audited := n.GetConfiguration().NewAuditedCommand(command)
 	var pending backend.PendingCommand
 	var commandID uint64
 	stopError := n.callEngine(func(now model.Instant) {

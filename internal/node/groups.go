@@ -4,21 +4,10 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
-
-// ListGroups returns the status of each load group, ascending by ID, and the output to which the levels belong.
-// The levels are unknown while the Slot of that is 0.
-func (n *Node) ListGroups(context.Context) (groups []model.GroupStatus, output backend.Output, err error) {
-	err = n.callEngine(func(now model.Instant) {
-		n.engine.ObserveClock(now, &n.output)
-		configuration := n.GetConfiguration()
-		output = configuration.NewOutput(n.engine.GetOutput(now), now.Wall)
-		groups = n.engine.ListGroups(&configuration.GetOutputConfiguration(output.Actuation).Cluster, &output.Actuation)
-	})
-	return groups, output, err
-}
 
 // shedsGroupsNow reports whether command asks for load of a group before the controller can be armed again.
 func (n *Node) shedsGroupsNow(command *model.Command) bool {
@@ -46,4 +35,30 @@ func (n *Node) waitForLevels(ctx context.Context, slot model.Slot, shedsNow bool
 			backend.ErrOrderNotApplied, slot)
 	}
 	return nil
+}
+
+// newLevelAuditor returns an observer of the events. It logs each change of a level that the controller shows, because
+// the start and the end of a scheduled order have no request, and a decision does not name the commands for groups.
+func (n *Node) newLevelAuditor() func(*model.Event) {
+	var logged model.GroupLevels
+	loggedCluster := &n.GetConfiguration().Cluster
+	return func(event *model.Event) {
+		if event.Kind != model.EventOutputChanged || event.Output.Slot == 0 || event.Output.Levels == logged {
+			return
+		}
+		levels, cluster := event.Output.Levels, &n.GetConfiguration().GetOutputConfiguration(event.Output).Cluster
+		var changed []client.GroupLevel
+		for id := range logged.ListLevels() {
+			if levels.GetKilowatts(id) == 0 {
+				changed = append(changed, client.GroupLevel{Name: backend.GetGroupName(loggedCluster, id)})
+			}
+		}
+		for id, kilowatts := range levels.ListLevels() {
+			if logged.GetKilowatts(id) != kilowatts {
+				changed = append(changed, client.GroupLevel{Name: backend.GetGroupName(cluster, id), Kilowatts: int64(kilowatts)})
+			}
+		}
+		logged, loggedCluster = levels, cluster
+		n.auditLog.RecordLevels(event.At+n.eventTimeCorrection, event.Output.Slot, changed)
+	}
 }

@@ -54,10 +54,12 @@ func TestShareIncludesGroupsAndIsNotShownTooLowAfterARestart(t *testing.T) {
 	testutil.RequireNoError(t, executeCommand(0, model.CommandGroupOrder, northID, 250))
 	requireShare(0, 250)
 	testutil.RequireEqual(t, "a relay's release is refused", errors.Is(executeCommand(2, model.CommandGroupRelease, southID, 0), model.ErrRefused), true)
-	groups, _, err := controllers[0].ListGroups(t.Context())
+	status, err := controllers[0].GetStatus(t.Context())
 	testutil.RequireNoError(t, err)
-	testutil.RequireEqual(t, "level of South", groups[1].LevelKilowatts, 400)
-	testutil.RequireEqual(t, "orders of North", groups[0].Orders, []model.GroupOrder{{Group: northID, Amount: model.Amount{Value: 250}}})
+	testutil.RequireEqual(t, "level of South", status.Output.Levels.GetKilowatts(southID), 400)
+	testutil.RequireEqual(t, "orders", status.GroupOrders, []model.GroupOrder{
+		{Group: northID, Amount: model.Amount{Value: 250}}, {Group: southID, Amount: model.Amount{Value: 400}},
+	})
 
 	for _, controller := range controllers {
 		testutil.RequireNoError(t, controller.stopRun())
@@ -69,6 +71,9 @@ func TestShareIncludesGroupsAndIsNotShownTooLowAfterARestart(t *testing.T) {
 	startControllers(0, 1)
 	waitUntilArmed()
 	requireShare(2, 300)
+	record, _, err := controllers[0].GetRecord(t.Context(), status.Output.Slot)
+	testutil.RequireNoError(t, err)
+	testutil.RequireEqual(t, "stored levels", record.Levels, status.Output.Levels)
 	testutil.RequireNoError(t, executeCommand(1, model.CommandGroupRelease, southID, 100))
 	requireShare(1, 25)
 	requireShare(0, 250)

@@ -63,7 +63,8 @@ func (n *Node) waitForConstantOutput(ctx context.Context) {
 		output := n.engine.GetOutput(now)
 		for slot := output.Slot; slot > output.Slot-lookbackSlots; slot-- {
 			record, isKnown := n.engine.GetRecentRecord(slot)
-			if isKnown && record.HasOutput && record.OutputKilowatts != output.Kilowatts {
+			isChanged := record.OutputKilowatts != output.Kilowatts || record.HasLevels && record.Levels != output.Levels
+			if isKnown && record.HasOutput && isChanged {
 				return false
 			}
 		}

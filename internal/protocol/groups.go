@@ -4,22 +4,9 @@ import (
 	"fmt"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
-	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 )
 
 // This file has the engine's calls for load groups, besides SubmitCommand.
-
-// ListGroups returns the status of each group of cluster, which must be that of the epoch of output.
-// output is a result of GetOutput.
-func (e *Engine) ListGroups(cluster *model.Cluster, output *model.Actuation) []model.GroupStatus {
-	members, _ := e.decisions.GetNewestRoster()
-	statuses := shares.DescribeGroups(cluster, output.GetOutput(), members.Unlisted)
-	decided := e.requests.GetObserved().GetGroups()
-	for index := range statuses {
-		statuses[index].Orders = decided.ListOrders(statuses[index].ID)
-	}
-	return statuses
-}
 
 // ShowsLevelsOf reports whether the controller has applied slot or a later one, or shows the levels of slot already.
 func (e *Engine) ShowsLevelsOf(slot model.Slot) bool {

@@ -50,6 +50,8 @@ func (e *Engine) GetStatus(now model.Instant) model.Status {
 		PeerProblems: e.peers.ListProblems(now.Monotonic), Counters: e.transport.GetCounters(),
 	}
 	status.ActionTime, status.Feeders = members.GetName().GetActionTime(), e.GetFeederTotals()
+	groupState := e.requests.GetObserved().GetGroups()
+	status.GroupOrders = groupState.GetOrders()
 	status.Fenced = members.ListAbsent(roster.DefectClock | roster.DefectNoLease)
 	status.Counters.ThrottledDatagrams += e.ctx.Governor.GetRefusedCount()
 	status.Counters.ConflictingDecisions = e.decisions.ConflictCount

@@ -64,7 +64,8 @@ func FuzzHistoryCell(f *testing.F) {
 }
 
 func FuzzSlotLists(f *testing.F) {
-	f.Add(encodeSlotLists(slotLists{[]model.NodeID{0, 1, 300, 9999}, []model.NodeID{7}, []model.NodeID{1, 9999}}))
+	f.Add(encodeSlotLists(slotLists{[]model.NodeID{0, 1, 300, 9999}, []model.NodeID{7}, []model.NodeID{1, 9999}, "", false}))
+	f.Add(encodeSlotLists(slotLists{levels: model.GroupLevels("").ReplaceLevel(250, 40_000), hasLevels: true}))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		lists, _ := decodeSlotLists(input, false)
 		if decoded, valid := decodeSlotLists(encodeSlotLists(lists), false); !valid || !reflect.DeepEqual(decoded, lists) {

@@ -17,6 +17,9 @@ func mergeRecords(stored *model.SlotRecord, later model.SlotRecord) (model.SlotR
 	if stored.HasOutput {
 		later.Decision = stored.Decision
 	}
+	if !later.HasLevels {
+		later.Levels, later.HasLevels = stored.Levels, stored.HasLevels
+	}
 	return later, nil
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
 	"hash/crc32"
 	"math"
@@ -10,7 +11,18 @@ import (
 )
 
 // slotLists holds the lists of one record.
-type slotLists struct{ excluded, uncounted, excludedLater []model.NodeID }
+type slotLists struct {
+	excluded, uncounted, excludedLater []model.NodeID
+	levels                             model.GroupLevels
+	hasLevels                          bool
+}
+
+func getSlotLists(record *model.SlotRecord) slotLists {
+	return slotLists{record.Excluded, record.Uncounted, record.ExcludedLater, record.Levels, record.HasLevels}
+}
+
+// levelsPrefix starts the lists of a record with levels. It is the varint of 65,535, which no number of IDs reaches.
+const levelsPrefix = "\xff\xff\x03"
 
 // excludedLaterMarker is above every controller's ID.
 const excludedLaterMarker model.NodeID = math.MaxUint16
@@ -22,20 +34,33 @@ type storedLists struct {
 
 // encodeSlotLists returns one list of the number of excluded IDs, those IDs, and the uncounted IDs. excludedLaterMarker and
 // excludedLater follow unless that is empty. With model.MaxControllers in each, it has fewer than 65,536 bytes.
+// With levels, the list follows levelsPrefix, their size in 1 byte, and the model.GroupLevels.
 func encodeSlotLists(lists slotLists) []byte {
 	ids := slices.Concat([]model.NodeID{model.NodeID(len(lists.excluded))}, lists.excluded, lists.uncounted)
 	if len(lists.excludedLater) > 0 {
 		ids = append(append(ids, excludedLaterMarker), lists.excludedLater...)
 	}
-	return encodeList(ids)
+	if !lists.hasLevels {
+		return encodeList(ids)
+	}
+	return slices.Concat([]byte(levelsPrefix), []byte{byte(len(lists.levels))}, []byte(lists.levels), encodeList(ids))
 }
 
-func decodeSlotLists(encoded []byte, isLegacy bool) (slotLists, bool) {
-	ids, isValid := decodeList(encoded)
+func decodeSlotLists(encoded []byte, isLegacy bool) (lists slotLists, isValid bool) {
 	if isLegacy {
-		return slotLists{excluded: ids}, isValid
+		lists.excluded, isValid = decodeList(encoded)
+		return lists, isValid
 	}
-	if len(ids) == 0 || int(ids[0]) >= len(ids) {
+	encoded, lists.hasLevels = bytes.CutPrefix(encoded, []byte(levelsPrefix))
+	if lists.hasLevels {
+		if len(encoded) == 0 || int(encoded[0]) >= len(encoded) {
+			return slotLists{}, false
+		}
+		end := 1 + int(encoded[0])
+		lists.levels, encoded = model.GroupLevels(encoded[1:end]), encoded[end:]
+	}
+	ids, _ := decodeList(encoded)
+	if len(ids) == 0 || int(ids[0]) >= len(ids) || !lists.levels.IsCanonical() {
 		return slotLists{}, false
 	}
 	end := 1 + int(ids[0])
@@ -44,7 +69,9 @@ func decodeSlotLists(encoded []byte, isLegacy bool) (slotLists, bool) {
 	if index := slices.Index(uncounted, excludedLaterMarker); index >= 0 {
 		uncounted, excludedLater = uncounted[:index], append(excludedLater, uncounted[index+1:]...)
 	}
-	return slotLists{append([]model.NodeID(nil), ids[1:end]...), append([]model.NodeID(nil), uncounted...), excludedLater}, true
+	lists.excluded, lists.uncounted = append(lists.excluded, ids[1:end]...), append(lists.uncounted, uncounted...)
+	lists.excludedLater = excludedLater
+	return lists, true
 }
 
 // clearListDependentFields removes what has no meaning without the lists: the mark, and an incomplete total.
@@ -56,7 +83,7 @@ func clearListDependentFields(record *model.SlotRecord) {
 
 // writeLists appends lists after the cells, unless recent ones are equal. Lists are never overwritten.
 func (s *segment) writeLists(lists slotLists) (listReference, error) {
-	if len(lists.excluded)+len(lists.uncounted) == 0 {
+	if len(lists.excluded)+len(lists.uncounted) == 0 && !lists.hasLevels {
 		return listReference{}, nil
 	}
 	if s.hasCorruptList.Swap(false) {
@@ -64,7 +91,8 @@ func (s *segment) writeLists(lists slotLists) (listReference, error) {
 	}
 	for _, recent := range s.recentLists {
 		if slices.Equal(recent.excluded, lists.excluded) && slices.Equal(recent.uncounted, lists.uncounted) &&
-			slices.Equal(recent.excludedLater, lists.excludedLater) {
+			slices.Equal(recent.excludedLater, lists.excludedLater) &&
+			recent.levels == lists.levels && recent.hasLevels == lists.hasLevels {
 			return recent.reference, nil
 		}
 	}

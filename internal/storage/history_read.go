@@ -122,6 +122,7 @@ func (h *history) completeRecord(stored *storedCell, cache *storedLists) model.S
 		*cache = storedLists{lists, stored.list}
 	}
 	record.Excluded, record.Uncounted, record.ExcludedLater = cache.excluded, cache.uncounted, cache.excludedLater
+	record.Levels, record.HasLevels = cache.levels, cache.hasLevels
 	return record
 }
 

@@ -89,7 +89,7 @@ func (s *segment) writeSpan(sorted []bufferedRecord) (conflicts []error, err err
 }
 
 func (s *segment) updateDetails(cell []byte, record model.SlotRecord) error {
-	list, err := s.writeLists(slotLists{record.Excluded, record.Uncounted, record.ExcludedLater})
+	list, err := s.writeLists(getSlotLists(&record))
 	if err != nil {
 		// Keep the decision even if there is no space for its lists.
 		clearListDependentFields(&record)

@@ -46,7 +46,14 @@ func describeEnd(hold client.Hold, condition string) string {
 	if hold.LastSlot == nil {
 		return condition
 	}
-	return time.Unix(0, int64(model.Slot(*hold.LastSlot+1).GetStart())).UTC().Format("2006-01-02 15:04:05 UTC")
+	return describeOptionalInstant(new(time.Unix(0, int64(model.Slot(*hold.LastSlot+1).GetStart()))), "")
+}
+
+func describeOptionalInstant(instant *time.Time, absentText string) string {
+	if instant == nil {
+		return absentText
+	}
+	return instant.UTC().Format("2006-01-02 15:04:05 UTC")
 }
 
 // IsOwnerInMaintenance takes one of status.Holds.
@@ -75,6 +82,10 @@ func NewHoldTable(status *client.Status) webpage.Table {
 	}
 	if order := status.Order; order != nil {
 		addRow(false, "Order of "+formatKilowatts(order.Kilowatts), describeOwner(*order), describeEnd(*order, orderEndCondition))
+	}
+	for _, order := range status.GroupOrders {
+		addRow(false, fmt.Sprintf("Order of %s for %s", formatKilowatts(*order.Kilowatts), order.Group),
+			describeOptionalInstant(order.From, "in force"), describeOptionalInstant(order.Until, "a release of the group"))
 	}
 	for _, hold := range status.Holds {
 		owner, end := describeHold(status, hold)

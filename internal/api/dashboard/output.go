@@ -62,6 +62,11 @@ func NewOutput(status *client.Status, presentSlot model.Slot) Output {
 		age += fmt.Sprintf(" Unchanged for %s.", formatAge(time.Duration(source.ChangedAt.UnixNano()), presentSlot))
 	}
 	output.Value, output.Lines = formatKilowatts(*source.SetpointKilowatts), []string{describeOrigin(status), age}
+	if len(source.Levels) > 0 {
+		output.Value = formatKilowatts(*source.TotalKilowatts)
+		output.Lines[0] = fmt.Sprintf("Groups: %s. Grid-wide: %s. %s",
+			DescribeLevels(source.Levels, formatKilowatts), formatKilowatts(*source.SetpointKilowatts), output.Lines[0])
+	}
 	if status.Armed && !source.Valid {
 		output.Lines = append(output.Lines, "Invalid until a newer slot that is due has reached every live controller.")
 	}
@@ -107,6 +112,9 @@ func describeOrigin(status *client.Status) string {
 	case status.Restoring:
 		return "Kept above the proposals by the restoration policy."
 	case kilowatts == 0 && status.Order == nil && status.Setpoint == nil && len(status.Holds) == 0:
+		if len(status.Output.Levels) > 0 {
+			return "Nothing else is ordered, proposed or held."
+		}
 		return "Nothing is ordered, proposed or held."
 	case status.Order != nil && isSumOfOrderAndRequests(status):
 		return fmt.Sprintf("An operator's order of %s, added to the sites' requests.", formatKilowatts(status.Order.Kilowatts))

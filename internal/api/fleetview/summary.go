@@ -31,6 +31,8 @@ func formatMegawatts(kilowatts *int64) string {
 	return fmt.Sprintf("%s.%s MW", webpage.FormatNumber(*kilowatts/1000), cmp.Or(decimals, "0"))
 }
 
+func formatLoad(kilowatts int64) string { return formatMegawatts(&kilowatts) }
+
 // formatLoads returns the shed, short, stranded and available load, each as a range if load.LaterDeviation affects it.
 func formatLoads(load *client.FleetLoad) []string {
 	formatRange := func(kilowatts *int64, below, above int64) string {
@@ -65,6 +67,9 @@ func ListFigures(fleet *client.Fleet) []webpage.Figure {
 	outputNote, shortfallNote := "the cluster's output", "ordered, and not known to be shed"
 	if fleet.OrderKilowatts != nil {
 		outputNote += "; an operator's order is " + formatMegawatts(fleet.OrderKilowatts)
+	}
+	if len(fleet.Levels) > 0 {
+		outputNote += "; groups: " + dashboard.DescribeLevels(fleet.Levels, formatLoad)
 	}
 	shedNote, unconfirmedNote := "by the sites' shares, not measured", " of it at absent sites that may still receive"
 	strandedNote, availableNote := "no longer ordered, and possibly still off", "including what is shed"
@@ -152,7 +157,7 @@ func ListNotices(fleet *client.Fleet) (notices []webpage.Notice) {
 			"All are selected, or twice the output plus 100 MW. Check the breakers' position reports, and the inhibits.")
 		addWarning(feeders.IsLoadImplausible, "Implausible load.",
 			"The meters show less than 40% or more than 150% of the nominal load.")
-		return append(notices, dashboard.ListFeederWarnings(feeders.FeederDetails, func(kilowatts int64) string { return formatMegawatts(&kilowatts) })...)
+		return append(notices, dashboard.ListFeederWarnings(feeders.FeederDetails, formatLoad)...)
 	}
 	addWarning(fleet.ShedKilowatts == nil, "No shares.", "The configuration gives no site a sheddable_kw.")
 	return notices

@@ -20,7 +20,8 @@ const (
 var actionsByCommandKind = map[model.CommandKind]client.AuditAction{
 	model.CommandRelease: client.AuditRelease, model.CommandOrder: client.AuditOrder, model.CommandReleaseAbsent: client.AuditReleaseAbsent,
 	model.CommandBlock: client.AuditBlock, model.CommandUnblock: client.AuditUnblock, model.CommandResume: client.AuditResume,
-	model.CommandTest: client.AuditTestOrder,
+	model.CommandTest: client.AuditTestOrder, model.CommandGroupOrder: client.AuditGroupOrder,
+	model.CommandGroupRaise: client.AuditGroupRaise, model.CommandGroupRelease: client.AuditGroupRelease,
 }
 
 // newEntry has the outcome AuditAccepted, or AuditRefused if err is not nil. at is a Unix time.
@@ -142,6 +143,8 @@ type Command struct {
 	// DecidedSlot is the slot that has decided the command, or 0.
 	DecidedSlot model.Slot
 	TargetName  string
+	// GroupNames has the names of Group.Groups.
+	GroupNames []string
 	// Epoch, unless 0, makes this the change of the configuration to that epoch. Only Source is set then.
 	Epoch uint32
 	// IsReplacement marks a change that the controller has made by itself, to replace acceptors.
@@ -175,6 +178,10 @@ func (c Command) newEntry(at time.Duration, err error) client.AuditEntry {
 		if c.IsReplacement {
 			entry.Interface = "automatic"
 		}
+		return entry
+	}
+	if len(c.GroupNames) > 0 {
+		c.addGroupTerms(&entry)
 		return entry
 	}
 	switch c.Kind {

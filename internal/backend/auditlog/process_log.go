@@ -2,6 +2,7 @@ package auditlog
 
 import (
 	"log/slog"
+	"strings"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/securitylog"
@@ -16,6 +17,12 @@ func logCommand(logger *slog.Logger, entry client.AuditEntry) {
 	}
 	if entry.SetpointKilowatts != nil {
 		attributes = append(attributes, "setpoint_kw", *entry.SetpointKilowatts)
+	}
+	if entry.Amount != nil {
+		attributes = append(attributes, "groups", strings.Join(entry.Groups, ","), "amount", entry.Amount.String())
+	}
+	if entry.From != nil {
+		attributes = append(attributes, "from", *entry.From)
 	}
 	if entry.Controller != nil {
 		attributes = append(attributes, "target_id", entry.Controller.ID, "target", entry.Controller.Name)

@@ -220,3 +220,27 @@ func TestSiteThatRequestsAnAbsenceCanLackARiseThatItHasMarked(t *testing.T) {
 		testutil.RequireEqual(t, "bounds in kW", []uint32{found[0].MinKilowatts, found[0].MaxKilowatts}, []uint32{expectedKilowatts, 300})
 	}
 }
+
+func TestLastShareIncludesGroupsUnlessTheirLevelsAreUnknown(t *testing.T) {
+	cluster := model.NewCluster(2, 0, 1)
+	cluster.Policy.SheddableKilowatts = []uint32{1000, 1000}
+	cluster.Policy.Groups = []model.Group{{ID: 1, Name: "North", Sites: []model.NodeID{site}}}
+	configuration := &backend.Configuration{Epochs: []*backend.Configuration{{Cluster: cluster, Record: &model.Configuration{Epoch: 1}}}}
+	query := Query{Slot: 20, Sites: []model.NodeID{site}, ActionDelay: 1}
+	var records []model.SlotRecord
+	for slot := query.Slot; slot > 0; slot-- {
+		record := model.SlotRecord{
+			Slot: slot, Decision: model.Decision{HasOutput: true, OutputKilowatts: 200}, HasLevels: true,
+			KnownDepth: 1, AppliedAt: (slot + 1).GetStart(), Excluded: query.Sites,
+		}
+		if slot <= 10 {
+			record.Excluded, record.Levels = nil, record.Levels.ReplaceLevel(1, 300)
+		}
+		records = append(records, record)
+	}
+	testutil.RequireEqual(t, "sites", FindSites(query, configuration, slices.Values(records)),
+		[]model.AbsentSite{{ID: site, IsKnown: true, MinKilowatts: 400, MaxKilowatts: 400, LaterFallKilowatts: 300}})
+	records[9] = model.SlotRecord{Slot: 11, Decision: records[9].Decision}
+	testutil.RequireEqual(t, "sites after a fetched slot", FindSites(query, configuration, slices.Values(records)),
+		[]model.AbsentSite{{ID: site, MaxKilowatts: 400}})
+}

@@ -17,66 +17,69 @@ import (
 
 // outputSet summarizes the outputs of some slots. The zero value is empty.
 type outputSet struct {
-	// bounds holds the lowest and the highest output of each configuration, in kW.
-	bounds map[*model.Cluster][2]uint32
-	// isIncomplete is set if the outcome or the configuration of one of the slots is unknown.
+	// bounds holds the lowest and the highest grid-wide output under each condition, in kW.
+	bounds map[shareCondition][2]uint32
+	// isIncomplete is set if the outcome, the levels or the configuration of one of the slots are unknown.
 	isIncomplete bool
 }
 
-func (s *outputSet) addOutput(cluster *model.Cluster, kilowatts uint32) {
+// shareCondition is all that determines a site's share besides the grid-wide output.
+type shareCondition struct {
+	cluster *model.Cluster
+	levels  model.GroupLevels
+}
+
+func (s *outputSet) addOutput(condition shareCondition, kilowatts uint32) {
 	if s.bounds == nil {
-		s.bounds = map[*model.Cluster][2]uint32{}
+		s.bounds = map[shareCondition][2]uint32{}
 	}
-	bounds, found := s.bounds[cluster]
+	bounds, found := s.bounds[condition]
 	if !found {
 		bounds[0] = math.MaxUint32
 	}
-	s.bounds[cluster] = [2]uint32{min(bounds[0], kilowatts), max(bounds[1], kilowatts)}
+	s.bounds[condition] = [2]uint32{min(bounds[0], kilowatts), max(bounds[1], kilowatts)}
 }
 
 func (s *outputSet) addRecord(configuration *backend.Configuration, record *model.SlotRecord) {
-	if record.HasOutput {
-		if inForce, epoch := configuration.GetSlotConfiguration(record.Slot); epoch != 0 {
-			s.addOutput(&inForce.Cluster, record.OutputKilowatts)
-		} else {
-			s.isIncomplete = true
-		}
+	if !record.HasOutput {
+		return
+	}
+	inForce, epoch := configuration.GetSlotConfiguration(record.Slot)
+	output, isKnown := record.FindOutput(&inForce.Cluster)
+	if epoch != 0 && isKnown {
+		s.addOutput(shareCondition{&inForce.Cluster, output.Levels}, output.Kilowatts)
+	} else {
+		s.isIncomplete = true
 	}
 }
 
 func (s *outputSet) addSet(other *outputSet) {
 	s.isIncomplete = s.isIncomplete || other.isIncomplete
-	for cluster, bounds := range other.bounds {
-		s.addOutput(cluster, bounds[0])
-		s.addOutput(cluster, bounds[1])
+	for condition, bounds := range other.bounds {
+		s.addOutput(condition, bounds[0])
+		s.addOutput(condition, bounds[1])
 	}
 }
 
 // describeSite returns the bounds for the site id, whose last output is one of s.
-// tables caches the table of each configuration, whose construction visits every site.
-func (s *outputSet) describeSite(id model.NodeID, tables map[*model.Cluster]shares.Table) model.AbsentSite {
+func (s *outputSet) describeSite(id model.NodeID, cache *shares.Cache) model.AbsentSite {
 	site := model.AbsentSite{ID: id, IsKnown: true, HasNoContact: true, MinKilowatts: math.MaxUint32}
-	for cluster, bounds := range s.bounds {
-		table, isCached := tables[cluster]
-		if !isCached {
-			table = shares.NewTable(cluster)
-			tables[cluster] = table
-		}
-		for _, output := range bounds {
-			kilowatts := getSiteKilowatts(cluster, table, id, output)
+	for condition, bounds := range s.bounds {
+		for _, bound := range bounds {
+			kilowatts := getSiteKilowatts(condition.cluster, cache, id, model.Output{Kilowatts: bound, Levels: condition.levels})
 			site.MinKilowatts, site.MaxKilowatts = min(site.MinKilowatts, kilowatts), max(site.MaxKilowatts, kilowatts)
 		}
-		site.HasNoContact = site.HasNoContact && !cluster.IsMember(id)
+		site.HasNoContact = site.HasNoContact && !condition.cluster.IsMember(id)
 	}
 	return site
 }
 
-// getSiteKilowatts returns the value that the equipment of id follows at outputKilowatts. table is that of cluster.
-func getSiteKilowatts(cluster *model.Cluster, table shares.Table, id model.NodeID, outputKilowatts uint32) uint32 {
+// getSiteKilowatts returns the value that the equipment of id follows at output.
+func getSiteKilowatts(cluster *model.Cluster, cache *shares.Cache, id model.NodeID, output model.Output) uint32 {
 	if !cluster.IsMember(id) {
 		return 0 // A site sheds nothing before it is added.
 	}
-	return table.GetSiteKilowatts(id, shares.GetEquipmentKilowatts(cluster, outputKilowatts))
+	return cache.GetSiteKilowatts(cluster, id, shares.GetEquipmentOutput(cluster, output))
 }
 
 // siteSearch is the state of the search for one site.
@@ -100,12 +103,12 @@ func (s *siteSearch) addAppliedSlot(configuration *backend.Configuration, record
 }
 
 // buildResult describes the site id once its search has settled. visited holds the outputs of all slots since then.
-func (s *siteSearch) buildResult(id model.NodeID, visited *outputSet, tables map[*model.Cluster]shares.Table) model.AbsentSite {
-	site := s.candidates.describeSite(id, tables)
+func (s *siteSearch) buildResult(id model.NodeID, visited *outputSet, cache *shares.Cache) model.AbsentSite {
+	site := s.candidates.describeSite(id, cache)
 	if s.candidates.isIncomplete {
 		return model.AbsentSite{ID: id, MaxKilowatts: site.MaxKilowatts}
 	}
-	later := visited.describeSite(id, tables)
+	later := visited.describeSite(id, cache)
 	site.AddLaterRange(later.MinKilowatts, later.MaxKilowatts)
 	return site
 }
@@ -151,7 +154,7 @@ func (q Query) isLongGap(earlier, later model.Slot) bool {
 // records yields the stored slots in descending order, from the query's slot.
 func FindSites(query Query, configuration *backend.Configuration, records iter.Seq[model.SlotRecord]) []model.AbsentSite {
 	var found []model.AbsentSite
-	searches, tables := map[model.NodeID]*siteSearch{}, map[*model.Cluster]shares.Table{}
+	searches, cache := map[model.NodeID]*siteSearch{}, new(shares.Cache)
 	for _, id := range query.Sites {
 		searches[id] = &siteSearch{}
 	}
@@ -177,7 +180,7 @@ func FindSites(query Query, configuration *backend.Configuration, records iter.S
 				isAnyIncluded = isAnyIncluded || isIncluded
 				isSettled := search.includedCount >= minSettlingMarks && int(search.lastIncluded-record.Slot)+1 >= query.getLookbackSlots(id)
 				if isSettled {
-					found = append(found, search.buildResult(id, &visited, tables))
+					found = append(found, search.buildResult(id, &visited, cache))
 				}
 				return isSettled
 			})

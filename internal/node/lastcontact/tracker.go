@@ -37,10 +37,9 @@ type Tracker struct {
 	appliedSlot model.Slot
 	excluded    roster.Set
 	absences    map[model.NodeID]*absence
-	// lastCluster and lastKilowatts are the last output that ObserveOutputs has visited. lastTable is that of lastCluster.
-	lastCluster   *model.Cluster
-	lastKilowatts uint32
-	lastTable     shares.Table
+	// lastCluster and lastOutput are the last output that ObserveOutputs has visited.
+	lastCluster *model.Cluster
+	lastOutput  model.Output
 	// waiting is a search that has not begun, or nil. nextRead, unless nil, is closed by ListSites.
 	waiting  *searchHandle
 	nextRead chan struct{}
@@ -77,23 +76,23 @@ func (t *Tracker) ObserveOutputs(applied Query, configuration *backend.Configura
 		return
 	}
 	for slot := t.appliedSlot + 1; slot <= applied.Slot; slot++ {
-		if record, found := getRecord(slot); found && record.HasOutput {
-			inForce, _ := configuration.GetSlotConfiguration(slot)
-			t.addLaterOutput(&inForce.Cluster, record.OutputKilowatts)
+		record, _ := getRecord(slot)
+		inForce, _ := configuration.GetSlotConfiguration(slot)
+		if output, isKnown := record.FindOutput(&inForce.Cluster); isKnown {
+			t.addLaterOutput(&inForce.Cluster, output)
 		}
 	}
 }
 
 // addLaterOutput requires the mutex.
-func (t *Tracker) addLaterOutput(cluster *model.Cluster, outputKilowatts uint32) {
-	if cluster != t.lastCluster {
-		t.lastTable = shares.NewTable(cluster)
-	} else if outputKilowatts == t.lastKilowatts {
+func (t *Tracker) addLaterOutput(cluster *model.Cluster, output model.Output) {
+	if cluster == t.lastCluster && output == t.lastOutput {
 		return
 	}
-	t.lastCluster, t.lastKilowatts = cluster, outputKilowatts
+	t.lastCluster, t.lastOutput = cluster, output
+	var cache shares.Cache
 	for id, absent := range t.absences {
-		kilowatts := getSiteKilowatts(cluster, t.lastTable, id, outputKilowatts)
+		kilowatts := getSiteKilowatts(cluster, &cache, id, output)
 		absent.laterMinKilowatts, absent.laterMaxKilowatts = min(absent.laterMinKilowatts, kilowatts), max(absent.laterMaxKilowatts, kilowatts)
 	}
 }

@@ -124,6 +124,10 @@ const (
 type SlotRecord struct {
 	Slot Slot
 	Decision
+	// Levels completes the output if HasLevels. That is unset in a cluster without groups, and for a decision that
+	// came from a peer's history.
+	Levels    GroupLevels `json:",omitempty"`
+	HasLevels bool        `json:",omitempty"`
 	// CheckpointValue, unless it is nil, becomes the checkpoint of the history. No read returns it.
 	CheckpointValue *Value
 	// CheckpointChange says how CheckpointValue differs from the previous checkpoint.

@@ -151,13 +151,11 @@ type GroupStatus struct {
 	*Group
 	// LoadKilowatts is the sheddable load, and LevelKilowatts the level in the controller's output.
 	LoadKilowatts, LevelKilowatts uint32
-	// ShedKilowatts is what the listed sites shed for the group and the groups nested in it. It is 0 in shadow mode.
+	// ShedKilowatts is what the sites are known to shed for the group and the groups nested in it. It is 0 in shadow mode.
 	ShedKilowatts uint32
-	// AbsentKilowatts is the same for the AbsentSiteCount unlisted sites, which may not have applied it.
+	// AbsentKilowatts is the further part, which the AbsentSiteCount absent sites may not have applied.
 	AbsentKilowatts uint32
 	AbsentSiteCount int
 	// ShortfallKilowatts is the part of the level for which the group's sites have no load left.
 	ShortfallKilowatts uint32
-	// Orders are those of the newest decision: the started ones, and then the others by their start.
-	Orders []GroupOrder
 }

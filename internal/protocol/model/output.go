@@ -42,6 +42,12 @@ func (o Output) IsReversedBy(earlier, later Output) bool {
 // GetOutput returns the output of a.Slot.
 func (a *Actuation) GetOutput() Output { return Output{a.Kilowatts, a.Levels} }
 
+// FindOutput returns the output of the slot, whose configuration is cluster. If only the levels are unknown, the
+// result has the grid-wide part.
+func (r *SlotRecord) FindOutput(cluster *Cluster) (output Output, isKnown bool) {
+	return Output{r.OutputKilowatts, r.Levels}, r.HasOutput && (r.HasLevels || len(cluster.Policy.Groups) == 0)
+}
+
 // GroupLevels is the comparable form of the levels above 0 kW. The zero value has none. For each group, in ascending
 // order, it has the ID in 1 byte and the kW in 4, little endian.
 type GroupLevels string

@@ -37,7 +37,7 @@ type Actuation struct {
 	Armed, Valid bool
 	// IsOutdated marks an output from before the start after which equipment may have seen another. It is never shown.
 	IsOutdated bool
-	// ChangedAt is the Unix time at which Kilowatts last changed here, or 0.
+	// ChangedAt is the Unix time at which Kilowatts or Levels last changed here, or 0.
 	ChangedAt time.Duration
 	// ValidUntil is a Unix time, or 0 if the output is invalid.
 	ValidUntil time.Duration
@@ -84,6 +84,8 @@ type Status struct {
 	// Epoch numbers the configuration in force, from 1.
 	Epoch         uint32
 	Configuration ConfigurationStatus
+	// GroupOrders are those of the newest decision, by group and start. They are immutable.
+	GroupOrders []GroupOrder `json:",omitempty"`
 	// Reason says why the controller is fenced or not armed. It is empty while Output.Armed.
 	Reason string
 	// VotingProblem says why an acceptor does not vote, or why the disk is unusable.

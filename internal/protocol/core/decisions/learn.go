@@ -46,7 +46,8 @@ func (w *Writer) LearnValue(from model.NodeID, decide *wire.Decide) (hasChanged 
 		return false
 	}
 	entry.Value, entry.IsTimely, entry.IsSteady = *value, decide.IsTimely, decide.IsSteady
-	entry.levels = w.DecodeOutput(decide.Slot, value).Levels
+	entry.Record.Levels = w.DecodeOutput(decide.Slot, value).Levels
+	entry.Record.HasLevels = entry.Record.Levels != "" || len(w.Topology.Cluster.Policy.Groups) > 0
 	entry.ImpliesSlots = decide.IsTimely || decide.ImpliesSlots
 	if entry.ImpliesSlots {
 		decision.ImpliedCount = uint8(GetInstanceAfter(decide.Slot, value) - decide.Slot - 1)
@@ -108,7 +109,7 @@ func (w *Writer) recordDecision(entry *Entry, decision model.Decision) {
 		w.reportCounts(record)
 	}
 	w.ctx.Effects.Records = append(w.ctx.Effects.Records, *record)
-	event := model.Event{Kind: model.EventDecided, Slot: record.Slot, Decision: decision, Levels: entry.levels, Hops: entry.Hops}
+	event := model.Event{Kind: model.EventDecided, Slot: record.Slot, Decision: decision, Levels: record.Levels, Hops: entry.Hops}
 	if members := w.FindRoster(entry.Value.Roster); members != nil {
 		event.Excluded = members.Unlisted
 	}

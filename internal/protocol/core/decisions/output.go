@@ -4,7 +4,7 @@ import "github.com/mistral-grid/gridpact/internal/protocol/model"
 
 // GetOutput returns the output in the value of the entry. It requires HasValue.
 func (e *Entry) GetOutput() model.Output {
-	return model.Output{Kilowatts: e.Value.Output.Kilowatts, Levels: e.levels}
+	return model.Output{Kilowatts: e.Value.Output.Kilowatts, Levels: e.Record.Levels}
 }
 
 // FindOutput returns the output of entry, which can be nil. A record from catch-up has only the grid-wide part,
@@ -14,7 +14,7 @@ func (t *Table) FindOutput(entry *Entry) (output model.Output, isKnown bool) {
 		return model.Output{}, false
 	}
 	isKnown = entry.HasValue() || len(t.Topology.Cluster.Policy.Groups) == 0
-	return model.Output{Kilowatts: entry.Record.OutputKilowatts, Levels: entry.levels}, isKnown
+	return model.Output{Kilowatts: entry.Record.OutputKilowatts, Levels: entry.Record.Levels}, isKnown
 }
 
 // HasOutput reports whether entry, which can be nil, is known to have output.

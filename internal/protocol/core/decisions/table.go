@@ -27,8 +27,6 @@ type Entry struct {
 	Record model.SlotRecord
 	// Value has the Roster roster.UnknownID if the decision came from a history.
 	Value model.Value
-	// levels are those of Value. See GetOutput.
-	levels model.GroupLevels
 	// Roster is nil until the list that Value names is known.
 	Roster *roster.Roster
 	// SkippedCount is how many slots directly before this one can never be timely.

@@ -111,23 +111,22 @@ func (d *Division) addShares(
 	return added, kilowatts
 }
 
-// DescribeGroups returns the status of each group of cluster, without Orders.
-// absent holds the ascending unlisted sites.
-func DescribeGroups(cluster *model.Cluster, output model.Output, absent []model.NodeID) []model.GroupStatus {
-	isAbsent := func(site model.NodeID) bool {
-		_, isFound := slices.BinarySearch(absent, site)
-		return isFound
-	}
+// DescribeGroups returns the status of each group of cluster. missingKilowatts has an entry for each absent site: the
+// part of its share that it is not known to shed. That part counts against each of its groups.
+func DescribeGroups(
+	cluster *model.Cluster, output model.Output, missingKilowatts map[model.NodeID]uint32,
+) []model.GroupStatus {
 	parts, statuses := DivideOutput(cluster, output).Groups, make([]model.GroupStatus, len(cluster.Policy.Groups))
 	for index := range statuses {
 		group, status := &cluster.Policy.Groups[index], &statuses[index]
 		status.Group, status.LoadKilowatts = group, cluster.SumGroupLoad(group)
 		status.LevelKilowatts = output.Levels.GetKilowatts(group.ID)
 		for _, site := range group.Sites {
-			if isAbsent(site) {
+			if _, isAbsent := missingKilowatts[site]; isAbsent {
 				status.AbsentSiteCount++
 			}
 		}
+		siteKilowatts := map[model.NodeID]uint32{}
 		for _, part := range parts {
 			if part.Group == group {
 				status.ShortfallKilowatts = part.ShortfallKilowatts
@@ -135,12 +134,13 @@ func DescribeGroups(cluster *model.Cluster, output model.Output, absent []model.
 				continue
 			}
 			for siteIndex, site := range part.Sites {
-				if kilowatts := GetEquipmentKilowatts(cluster, part.SiteKilowatts[siteIndex]); isAbsent(site) {
-					status.AbsentKilowatts += kilowatts
-				} else {
-					status.ShedKilowatts += kilowatts
-				}
+				siteKilowatts[site] += GetEquipmentKilowatts(cluster, part.SiteKilowatts[siteIndex])
 			}
+		}
+		for _, site := range group.Sites {
+			missing := min(siteKilowatts[site], missingKilowatts[site])
+			status.AbsentKilowatts += missing
+			status.ShedKilowatts += siteKilowatts[site] - missing
 		}
 	}
 	return statuses

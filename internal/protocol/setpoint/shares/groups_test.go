@@ -63,7 +63,8 @@ func TestDivisionWithoutLevelsEqualsGetShare(t *testing.T) {
 
 func TestStatusSeparatesShedAbsentAndMissingLoad(t *testing.T) {
 	cluster := newGroupCluster()
-	statuses := DescribeGroups(cluster, newOutput(0, map[model.GroupID]uint32{pocket: 30, south: 150, block: 300}), []model.NodeID{3})
+	statuses := DescribeGroups(cluster, newOutput(0, map[model.GroupID]uint32{pocket: 30, south: 150, block: 300}),
+		map[model.NodeID]uint32{3: 100})
 	groups := cluster.Policy.Groups
 	testutil.RequireEqual(t, "statuses", statuses, []model.GroupStatus{
 		{Group: &groups[0], LoadKilowatts: 400, ShedKilowatts: 30},
@@ -71,4 +72,15 @@ func TestStatusSeparatesShedAbsentAndMissingLoad(t *testing.T) {
 		{Group: &groups[2], LoadKilowatts: 200, LevelKilowatts: 150, ShedKilowatts: 100, AbsentSiteCount: 1, ShortfallKilowatts: 50},
 		{Group: &groups[3], LoadKilowatts: 300, LevelKilowatts: 300, ShedKilowatts: 200, AbsentKilowatts: 100, AbsentSiteCount: 1},
 	})
+}
+
+func TestSumCountsNestedLevelsOnce(t *testing.T) {
+	cluster := newGroupCluster()
+	for expected, levels := range map[int64]map[model.GroupID]uint32{
+		7: nil, 37: {pocket: 30}, 107: {north: 100, pocket: 30}, 87: {north: 20, pocket: 30, south: 50},
+	} {
+		output := newOutput(7, levels)
+		testutil.RequireEqual(t, "sum", SumOutput(cluster, output), expected)
+		testutil.RequireEqual(t, "sum of the shares", int64(sumLoads(DivideOutput(cluster, output).SiteKilowatts)), expected)
+	}
 }

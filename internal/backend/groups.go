@@ -1,0 +1,34 @@
+package backend
+
+import (
+	"fmt"
+
+	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend/auditlog"
+	"github.com/mistral-grid/gridpact/internal/protocol/model"
+)
+
+// ConvertLevels names the groups of levels, which belong to cluster. It returns nil if there are none.
+func ConvertLevels(cluster *model.Cluster, levels model.GroupLevels) (converted []client.GroupLevel) {
+	for id, kilowatts := range levels.ListLevels() {
+		converted = append(converted, client.GroupLevel{Name: GetGroupName(cluster, id), Kilowatts: int64(kilowatts)})
+	}
+	return converted
+}
+
+// NewAuditedCommand adds the names that command refers to.
+func (c *Configuration) NewAuditedCommand(command model.Command) auditlog.Command {
+	audited := auditlog.Command{Command: command, TargetName: c.GetName(command.Target)}
+	for id := range command.Group.Groups.ListIDs() {
+		audited.GroupNames = append(audited.GroupNames, GetGroupName(&c.Cluster, id))
+	}
+	return audited
+}
+
+// GetGroupName returns "#ID" for a group that cluster lacks.
+func GetGroupName(cluster *model.Cluster, id model.GroupID) string {
+	if group := cluster.GetGroup(id); group != nil {
+		return group.Name
+	}
+	return fmt.Sprint("#", id)
+}
