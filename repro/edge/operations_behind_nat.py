@@ -9,7 +9,7 @@ import shutil
 import time
 
 from harness.grid import Feeder
-from harness.script import IS_CONTROL, report_result, require_equal
+from harness.script import IS_CONTROL, report_result, require_equal, run_program
 from harness.spokes import CORE, SpokeGrid, format_address
 from harness.timing import poll_until
 
@@ -33,6 +33,15 @@ def get_hubs(site):
     """Return the configured hubs of site."""
     cells = re.findall(r'hubs: \[(\d+), (\d+)], edges: \[(.*)]', grid.run_command(OTHER_SITE, 'config', 'show'))
     return next([int(first), int(second)] for first, second, edges in cells if str(site) in edges.split(', '))
+
+
+def find_active_hub():
+    """Return the core site that sends most to SITE. A busy host can have moved the cell from its configured hub."""
+    rules = [f'oifname fibre{SITE} ip saddr {format_address(CORE, i, 2)} counter;' for i in grid.core_ids]
+    grid.install_firewall(cluster.config_path, ' '.join(rules))
+    time.sleep(3)
+    packet_counts = [int(count) for count in re.findall(r'packets (\d+)', run_program('nft', 'list', 'ruleset'))]
+    return packet_counts.index(max(packet_counts))
 
 
 grid.start_cluster()
@@ -64,12 +73,13 @@ require_equal('the converted site is a hub', hub in get_hubs(SITE), False)
 core_class = re.search(r'link: (50000\w+)', cluster.read_cluster_file())[1]
 apply_edit('it becomes a core site', lambda text: re.sub(rf'({{id: {hub},.*link: )\w+', rf'\g<1>{core_class}', text))
 
-hub = get_hubs(SITE)[0]
+hub = find_active_hub()
 if not IS_CONTROL:
     blocking_rule = f'iifname fibre{SITE} ip daddr {format_address(CORE, hub, 2)} drop;'
     reverse_rule = blocking_rule.replace('iif', 'oif').replace('daddr', 'saddr')
     grid.install_firewall(cluster.config_path, blocking_rule + reverse_rule)
-is_named = poll_until(lambda: 'answers no keepalive' in str(grid.get_status(SITE)), 15)
+# The hub can become the standby meanwhile, which the documents allow 45 s.
+is_named = poll_until(lambda: 'answers no keepalive' in str(grid.get_status(SITE)), 45)
 status = grid.get_status(SITE)
 report_result(is_named == IS_CONTROL or not status['live'] or 'loses more' in str(status),
               f'hub={hub} is_named={is_named} live={status["live"]} peer_problems={status["peer_problems"]}')

@@ -126,13 +126,13 @@ class SpokeGrid(Grid):
         for i in range(size):
             self.connect_site(i)
 
-    def install_firewall(self, config_path: str, blocking_rule: str = '') -> None:
+    def install_firewall(self, config_path: str, first_rules: str = '') -> None:
         rules = self.cluster.cli.run_command('firewall', '--config', config_path, '--nftables',
                                              '--edge-network', f'{FIBRE}.0.0.0/8,{CELLULAR}.0.0.0/8').stdout
         load_rules(BACKBONE, f'''flush ruleset
             table inet backbone {{
                 include "{self.cluster.write_file('rules.nft', rules)}"
-                chain forward {{ type filter hook forward priority 0; policy drop; {blocking_rule}
+                chain forward {{ type filter hook forward priority 0; policy drop; {first_rules}
                                 jump gridpact; }}
             }}''')
 
