@@ -84,6 +84,9 @@ Now an acceptor returns early only if a seat cannot be filled otherwise. In the 
 While over `max_excluded` sites are missing, nothing moves: the outputs wait for those sites, and the operator's `config mass-loss continue` must not queue behind an automatic change.
 The price is that a disarmed cluster can still erode.
 
+**Reused epoch numbers.** After a restore, a cluster file of a later epoch keeps replaced keys out. An automatic change took that epoch's number, so the next restart accepted the old keys again.
+The comparison now uses the newest epoch that an operator has made.
+
 **Existing clusters** keep the replacement off. Their operators may have placed the acceptors for reasons that no file states, and their files must keep matching their stored epochs.
 
 | Case | Without replacement | With it |

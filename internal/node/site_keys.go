@@ -68,11 +68,21 @@ func (n *Node) loadStartSiteKeys(start *config.Config) (err error) {
 	return nil
 }
 
+// isFileOfMissingEpoch reports whether the cluster file can stem from an operator's change that the stored epochs lack.
+// After a restore, automatic changes reuse the numbers of such epochs without storing their keys.
+func (n *Node) isFileOfMissingEpoch() bool {
+	file := n.options.Config
+	isSource := func(held *backend.Configuration) bool {
+		return held.Record.Epoch == file.Epoch && slices.Equal(held.Cluster.Substitutions, file.Cluster.Substitutions)
+	}
+	return file.Epoch > n.epochs.current.Record.GetEditedEpoch() && !slices.ContainsFunc(n.epochs.committed, isSource)
+}
+
 // loadKeyOverrides keeps a restored data directory from undoing the replacements and removals in the cluster file.
 func (n *Node) loadKeyOverrides() {
 	file, current := n.options.Config, n.epochs.current
 	// A removed controller needs its stored key to learn of its removal.
-	if file.Epoch <= current.Record.Epoch || !current.Record.IsCommitted || !file.Cluster.IsMember(n.options.ID) {
+	if !n.isFileOfMissingEpoch() || !current.Record.IsCommitted || !file.Cluster.IsMember(n.options.ID) {
 		return
 	}
 	var committed []*config.Config
