@@ -101,3 +101,10 @@ On 12 real processes, `repro/configuration/dead_acceptors_are_replaced.py` loses
 
 A seal began after the notice of four action delays, and another four for the phases of the choice. Each phase takes one round trip, which on slow links is a fraction of the action delay.
 With that corrected, the first change in the scenario of CF4 takes 35 to 44 s instead of 47 to 58 s, on seven seeds. The notice remains, because every lease must have seen the start slot.
+
+## What the campaign found
+
+Three runs in 16 now have a timeout of 2 to 10 s, and 5% of the seeds erode the committee. No failure in those runs needed a substitute.
+
+- Seed 6430478 showed an older bug. An outage left a new committee's start slot open, and the first decided slot, four later, still admitted the request of a removed site. Only the start slot now uses the previous members.
+- Seed 6430047 left one output invalid for 1.7% of the time, with a lossy link of 100 ms and a budget of 16. It has no replacement, and 33 other seeds of it pass. It is not traced.

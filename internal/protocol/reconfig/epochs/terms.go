@@ -88,14 +88,18 @@ func (t *Transitions) concludeScheduledRound(state model.EpochState, current *mo
 }
 
 // selectScheduledEpoch returns the selection for a slot that begins the scheduled epoch, whether or not draft is its first roster.
-func (t *Transitions) selectScheduledEpoch(previous *model.Cluster, draft *wire.Draft) Selection {
+func (t *Transitions) selectScheduledEpoch(slot model.Slot, previous *model.Cluster, draft *wire.Draft) Selection {
 	scheduled := t.tracker.Catalog.GetScheduled()
 	next := t.tracker.FindTopologyOf(scheduled)
 	if next == nil {
 		return Selection{}
 	}
-	state := getStartingState(scheduled)
-	return Selection{State: state, Topology: next, Cluster: getTransitionCluster(previous, &next.Cluster), IsDraftUsable: draft.NextEpoch == state}
+	state, cluster := getStartingState(scheduled), &next.Cluster
+	// If the start slot stays open, a later one is the first to be decided. Removed members must not count in that.
+	if slot == scheduled.StartSlot {
+		cluster = getTransitionCluster(previous, cluster)
+	}
+	return Selection{State: state, Topology: next, Cluster: cluster, IsDraftUsable: draft.NextEpoch == state}
 }
 
 // checkAcceptors returns an error if too few acceptors of current or of next can confirm a change of the committee

@@ -192,7 +192,7 @@ func (t *Transitions) selectState(slot model.Slot, predecessor consensus.Predece
 		}
 	}
 	if scheduled := tracker.Catalog.GetScheduled(); scheduled != nil && slot >= scheduled.StartSlot && base.GetEpoch() < scheduled.Epoch {
-		return t.selectScheduledEpoch(&topology.Cluster, draft)
+		return t.selectScheduledEpoch(slot, &topology.Cluster, draft)
 	}
 	drafted := tracker.FindTopology(draft.NextEpoch)
 	abandonsHeldChange := isSealedStage(base) && draft.NextEpoch.Stage == model.StageStable && !tracker.lacksSealedChange(base)

@@ -79,3 +79,22 @@ func TestCoordinatorRejectsADraftedEpochThatRestoresALaterRise(t *testing.T) {
 		testutil.RequireEqual(t, "IsDraftUsable", selection.IsDraftUsable, kilowatts == 0)
 	}
 }
+
+func TestRemovedMemberCountsOnlyInTheScheduledStartSlot(t *testing.T) {
+	const removedID = 6
+	topology := overlay.NewTopology(model.NewCluster(7, 1, 2))
+	ctx := componenttest.New(topology, 0).Context
+	tracker := NewTracker(ctx, catalog.New(0, topology, nil, nil), model.ProtocolVersion)
+	tracker.AddItem(tracker.Catalog.GetCurrent().BuildCommitted(0))
+	next, startSlot := *tracker.Catalog.GetCurrent().Configuration, ctx.Slot+8
+	next.Epoch, next.Term, next.Cluster.Removed = 2, 1, []model.NodeID{removedID}
+	item := catalog.NewItem(next).BuildCommitted(startSlot)
+	tracker.AddItem(item)
+	scheduled := model.Value{Epoch: model.EpochState{Stage: model.StageScheduled, Hash: item.Hash, Since: startSlot}}
+	for slot, expected := range map[model.Slot]bool{startSlot: true, startSlot + 4: false} {
+		predecessor := consensus.Predecessor{Slot: startSlot - 1, Value: scheduled}
+		selection := NewTransitions(tracker).SelectEpoch(slot, predecessor, roster.UnknownID)
+		testutil.RequireEqual(t, "stage", selection.State.Stage, model.StageStarting)
+		testutil.RequireEqual(t, "admits the removed member", selection.Cluster.IsMember(removedID), expected)
+	}
+}
