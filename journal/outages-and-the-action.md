@@ -27,4 +27,5 @@ although none could have covered such an outage. Only sites for which the round 
 
 After ten relays had crashed, the offer and the backup offer of the highest proposal were lost for two slots, and the shed took 762.
 A site whose proposal exceeds the last decided one now sends its backup offer straight to a collector.
-That saves a slot, unless the decision is late too: one of three seeds still takes 762, as one of ten did before the subtrees per zone.
+Behind narrow trunks it also does so while the last decision is late, if the collectors have room for an offer of every site.
+One of 30 seeds still takes 763. Before the subtrees per zone, one of 20 took 1,249. A different relay for the second path gained nothing in 20 seeds.

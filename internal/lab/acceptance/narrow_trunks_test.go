@@ -30,8 +30,7 @@ func TestCrashesDoNotCongestNarrowTrunks(t *testing.T) {
 	source.Slots = 64
 	for _, source.Seed = range []int64{1, 2, 3} {
 		result := runSimulation(t, source, sim.Options{})
-		// A proposal can lose both its relays and miss two slots, which gives 762 ms. Congestion gave at least 2,250 ms.
-		result.checkLatency("slowest shed_ms", result.ShedMs.Max, time.Second)
+		result.checkLatency("slowest shed_ms", result.ShedMs.Max, 750*time.Millisecond)
 		if result.StrideRefusedSlots > 0 {
 			t.Errorf("seed=%d: stride_refused_slots=%d, expected 0", source.Seed, result.StrideRefusedSlots)
 		}

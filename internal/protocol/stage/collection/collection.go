@@ -166,7 +166,7 @@ func (c *Collection) sendBackup(slot model.Slot, state *slotState) {
 	if state.layout.IsEdge(c.ctx.ID) {
 		_, standby := state.layout.GetHubs(c.ctx.ID)
 		receiver = overlay.OfferReceiver{Index: state.layout.GetIndex(standby)}
-	} else if !receiver.IsCollector && c.wasProposalLost(slot) {
+	} else if !receiver.IsCollector && c.wasProposalLost(slot, state.layout) {
 		// The relays of both paths can have failed, and no roster replaces them before their timeouts.
 		receiver = overlay.OfferReceiver{Index: state.layout.Positions[receiver.Index].Group, IsCollector: true}
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
 
@@ -61,10 +62,16 @@ func (c *Collection) HasNewProposal(slot model.Slot) bool {
 	return c.offeredSlot == slot && c.isProposalNew
 }
 
-// wasProposalLost reports whether the controller repeats a proposal for slot that exceeds the setpoint of the previous instance.
-// If that has a setpoint at all, few controllers do.
-func (c *Collection) wasProposalLost(slot model.Slot) bool {
+// wasProposalLost reports whether the controller repeats a proposal for slot that exceeds the setpoint of the previous
+// instance. If that has a setpoint at all, few controllers do. Narrow trunks have so few relays that one mass failure
+// often takes both of a controller's, and delays that decision too. An earlier one then stands in for it, provided
+// that three quarters of the collectors' budgets hold an offer of every controller.
+func (c *Collection) wasProposalLost(slot model.Slot, layout *overlay.Layout) bool {
 	previous := c.decisions.FindDecided(c.decisions.GetPreviousInstance(slot))
+	hasRoom := len(layout.Positions) <= len(layout.Collectors)*layout.Timing.Core.Budget*3/4
+	if previous == nil && hasRoom && c.schedule.Topology.HasNarrowTrunks() {
+		previous = c.decisions.FindDecided(c.decisions.NewestDecided)
+	}
 	return c.offeredSlot == slot && !c.isProposalNew && previous != nil && previous.Value.Present &&
 		c.lastProposal.Kilowatts > previous.Value.Kilowatts
 }
