@@ -55,7 +55,12 @@ func (r *runResult) listEdgeFences() []sim.TracedEvent {
 func (r *runResult) checkNoEdgeFence() {
 	r.t.Helper()
 	if fences := r.listEdgeFences(); len(fences) > 0 {
-		r.t.Errorf("%d fences of edge sites, expected none; the first is of id=%d at %v", len(fences), fences[0].Controller, fences[0].Time)
+		r.t.Errorf(
+			"%d fences of edge sites, expected none; the first is of id=%d at %v",
+			len(fences),
+			fences[0].Controller,
+			fences[0].Time,
+		)
 	}
 }
 
@@ -64,7 +69,12 @@ func TestEdgeSitesHaveNoRoleAndTalkOnlyToTheirHubs(t *testing.T) {
 	for name, core := range map[string]string{"large core": largeCore, "small core": smallCore} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			source := parseScenario(t, "%slink: {edge: true, loss_percent: 0}\n%sslots: 20\n", strings.ReplaceAll(core, "0.01", "0"), changingWorkload)
+			source := parseScenario(
+				t,
+				"%slink: {edge: true, loss_percent: 0}\n%sslots: 20\n",
+				strings.ReplaceAll(core, "0.01", "0"),
+				changingWorkload,
+			)
 			topology := getTopology(source)
 			layout := topology.GetLayout(0, topology.Initial)
 			var edgeDatagramCount atomic.Int64
@@ -74,16 +84,31 @@ func TestEdgeSitesHaveNoRoleAndTalkOnlyToTheirHubs(t *testing.T) {
 				}
 				edgeDatagramCount.Add(1)
 				messages, err := wire.Decode(datagram.Payload, datagram.SentAt.Slot.GetStart()+datagram.SentAt.Offset)
-				if err == nil && slices.ContainsFunc(messages, func(message wire.Message) bool { _, isProbe := message.(*wire.Probe); return isProbe }) {
+				if err == nil &&
+					slices.ContainsFunc(
+						messages,
+						func(message wire.Message) bool { _, isProbe := message.(*wire.Probe); return isProbe },
+					) {
 					return
 				}
 				if active, standby := layout.GetHubs(datagram.From); datagram.To != active && datagram.To != standby {
-					t.Errorf("edge site %d has sent %v to %d, expected only clock probes beyond its hubs %d and %d", datagram.From, messages, datagram.To, active, standby)
+					t.Errorf(
+						"edge site %d has sent %v to %d, expected only clock probes beyond its hubs %d and %d",
+						datagram.From,
+						messages,
+						datagram.To,
+						active,
+						standby,
+					)
 				}
 			}})
 			if edgeDatagramCount.Load() == 0 || result.CountedFraction != 1 || result.HighestFraction != 1 {
-				t.Errorf("edge_datagrams=%d counted_fraction=%v highest_fraction=%v, expected datagrams, and fractions of 1",
-					edgeDatagramCount.Load(), result.CountedFraction, result.HighestFraction)
+				t.Errorf(
+					"edge_datagrams=%d counted_fraction=%v highest_fraction=%v, expected datagrams, and fractions of 1",
+					edgeDatagramCount.Load(),
+					result.CountedFraction,
+					result.HighestFraction,
+				)
 			}
 			result.checkOnTime(0, source.Slots)
 			result.checkMarked(0, source.Slots)
@@ -144,11 +169,24 @@ func TestEdgeSitesFindAnotherHub(t *testing.T) {
 			cluster := largeCore + test.link + changingWorkload
 			topology := getTopology(parseScenario(t, "%sslots: 1\n", cluster))
 			dead, edges := slices.Collect(topology.WalkHubCandidates(0))[:test.deadCount], topology.Cluster.Cells[0].Edges
-			faults := fmt.Sprintf("  - {at_slot: %d, offset_ms: random, action: kill, target: {ids: %s}}\n", crashSlot, formatIDs(dead))
+			faults := fmt.Sprintf(
+				"  - {at_slot: %d, offset_ms: random, action: kill, target: {ids: %s}}\n",
+				crashSlot,
+				formatIDs(dead),
+			)
 			if test.edgeFault != "" {
-				faults += fmt.Sprintf("  - {at_slot: %d, %s, target: {ids: %s}}\n", crashSlot, test.edgeFault, formatIDs(edges))
+				faults += fmt.Sprintf(
+					"  - {at_slot: %d, %s, target: {ids: %s}}\n",
+					crashSlot,
+					test.edgeFault,
+					formatIDs(edges),
+				)
 			}
-			result := runSimulationWithEvents(t, parseScenario(t, "%sslots: %d\nfaults:\n%s", cluster, slotCount, faults), sim.Options{})
+			result := runSimulationWithEvents(
+				t,
+				parseScenario(t, "%sslots: %d\nfaults:\n%s", cluster, slotCount, faults),
+				sim.Options{},
+			)
 			isValid := map[model.NodeID]bool{}
 			for _, traced := range result.events {
 				if traced.Event.Kind != model.EventOutputChanged || !slices.Contains(edges, traced.Controller) {
@@ -163,7 +201,12 @@ func TestEdgeSitesFindAnotherHub(t *testing.T) {
 			if index := slices.IndexFunc(edges, func(id model.NodeID) bool { return !isValid[id] }); index >= 0 {
 				t.Errorf("the output of edge site %d is invalid at slot %d", edges[index], test.recoveredSlot)
 			}
-			result.checkSlots(test.recoveredSlot, slotCount, "no healthy controller counted out", func(slot *slotRow) bool { return !slot.HasHealthyExcluded })
+			result.checkSlots(
+				test.recoveredSlot,
+				slotCount,
+				"no healthy controller counted out",
+				func(slot *slotRow) bool { return !slot.HasHealthyExcluded },
+			)
 		})
 	}
 }
@@ -189,11 +232,15 @@ func TestEdgeSitesWorkWithoutAPathToTheirActiveHub(t *testing.T) {
 			source := parseScenario(t, "%s%sslots: 240\n", cluster, test.settings)
 			cell := source.GetCluster().Cells[0]
 			blocked := cell.Edges[:min(test.blockedCount, len(cell.Edges))]
-			result := runSimulationWithEvents(t, source, sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
-				isUplink := datagram.To == cell.Hubs[0] && slices.Contains(blocked, datagram.From)
-				isDownlink := datagram.From == cell.Hubs[0] && slices.Contains(blocked, datagram.To)
-				return !datagram.SentAt.IsWarmUp && (isUplink || isDownlink && !test.isDownlinkIntact)
-			}})
+			result := runSimulationWithEvents(
+				t,
+				source,
+				sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
+					isUplink := datagram.To == cell.Hubs[0] && slices.Contains(blocked, datagram.From)
+					isDownlink := datagram.From == cell.Hubs[0] && slices.Contains(blocked, datagram.To)
+					return !datagram.SentAt.IsWarmUp && (isUplink || isDownlink && !test.isDownlinkIntact)
+				}},
+			)
 			result.checkNoEdgeFence()
 			result.checkNoDisarming()
 			result.checkMarked(0, source.Slots)
@@ -210,10 +257,18 @@ func TestQuietEdgeSiteOnLTEUsesFewBytes(t *testing.T) {
 	}{"no outages": {"", 80}, "constant outages": {outages, 250}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			result := runSimulation(t, parseScenario(t, "%sslots: 80\n%s", largeCore+lteEdge+steadyWorkload, test.faults), sim.Options{})
+			result := runSimulation(
+				t,
+				parseScenario(t, "%sslots: 80\n%s", largeCore+lteEdge+steadyWorkload, test.faults),
+				sim.Options{},
+			)
 			edgeClass := result.LinkClasses[slices.IndexFunc(result.LinkClasses, func(class report.LinkClass) bool { return class.IsEdge })]
 			if edgeClass.BytesPerSlot > test.maxBytes {
-				t.Errorf("an edge site uses %.0f bytes per slot, expected at most %.0f", edgeClass.BytesPerSlot, test.maxBytes)
+				t.Errorf(
+					"an edge site uses %.0f bytes per slot, expected at most %.0f",
+					edgeClass.BytesPerSlot,
+					test.maxBytes,
+				)
 			}
 		})
 	}

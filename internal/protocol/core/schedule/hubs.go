@@ -6,8 +6,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// An edge site directs its requests to its hubs. Once they stay silent, it asks the further candidates of its cell in their
-// order. The edge sites of a cell thus meet at one core site, and the next roster makes that site their hub.
+// An edge site directs its requests to its hubs. Once they stay silent, it asks the further candidates of its cell in
+// their order. The edge sites of a cell thus meet at one core site, and the next roster makes that site their hub.
 
 // hubCycleLength is how many of a cell's candidates take turns in the repairs of one slot.
 const hubCycleLength = 8
@@ -15,7 +15,8 @@ const hubCycleLength = 8
 // IsEdge reports whether the controller is an edge site in the configuration in force.
 func (s *Schedule) IsEdge() bool { return s.Topology.IsEdge(s.ctx.ID) }
 
-// GetHubs returns the current hubs of edge, for which Topology.IsEdge must hold. Without a recent roster, they are the configured ones.
+// GetHubs returns the current hubs of edge, for which Topology.IsEdge must hold. Without a recent roster, they are the
+// configured ones.
 func (s *Schedule) GetHubs(edge model.NodeID) (active, standby model.NodeID) {
 	layout := s.GetLayout(s.ctx.Slot)
 	if !layout.IsEdge(edge) {
@@ -45,8 +46,8 @@ func (s *Schedule) ListHubCandidates() []model.NodeID {
 	return candidates
 }
 
-// chooseHub is ChoosePeer for an edge site. In a stall its roster is outdated, and all its hubs can be down. Every second
-// request then goes to the next candidate of all, so that it reaches any core site that runs.
+// chooseHub is ChoosePeer for an edge site. In a stall its roster is outdated, and all its hubs can be down. Every
+// second request then goes to the next candidate of all, so that it reaches any core site that runs.
 func (s *Schedule) chooseHub() model.NodeID {
 	active, standby := s.GetHubs(s.ctx.ID)
 	if !s.IsStalled() {
@@ -78,5 +79,6 @@ func (s *Schedule) ObserveDecisionSender(id model.NodeID) {
 	}
 }
 
-// IsActiveHubSilent reports whether this is an edge site whose active hub has delivered no decision since the previous slot began.
+// IsActiveHubSilent reports whether this is an edge site whose active hub has delivered no decision since the previous
+// slot began.
 func (s *Schedule) IsActiveHubSilent() bool { return s.IsEdge() && s.activeHubSlot < s.ctx.Slot-1 }

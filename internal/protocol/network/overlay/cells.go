@@ -72,7 +72,9 @@ func (t *Topology) rankFallbacks() {
 		}
 	}
 	ids := slices.Concat(t.nonAcceptors, t.Committee)
-	slices.SortStableFunc(ids, func(first, second model.NodeID) int { return cmp.Compare(getTier(first), getTier(second)) })
+	slices.SortStableFunc(ids, func(first, second model.NodeID) int {
+		return cmp.Compare(getTier(first), getTier(second))
+	})
 	first := 0
 	for end := 1; end <= len(ids); end++ {
 		if end == len(ids) || getTier(ids[end]) != getTier(ids[first]) {

@@ -10,9 +10,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
-// The active hub of a cell is an ordinary relay. The standby hub sends the copies for its edge sites, and answers their pulls.
+// The active hub of a cell is an ordinary relay. The standby hub sends the copies for its edge sites, and answers their
+// pulls.
 
-// listStandbyReceivers returns the edge sites to which the controller sends a copy of the decision of entry, as their standby hub.
+// listStandbyReceivers returns the edge sites to which the controller sends a copy of the decision of entry, as their
+// standby hub.
 func (b *Broadcast) listStandbyReceivers(entry *decisions.Entry, layout *overlay.Layout) (ids []model.NodeID) {
 	for _, hubIndex := range layout.ListStandbyPositions(b.ctx.ID) {
 		urgency, edges := b.getUrgency(entry), layout.Positions[hubIndex].Children
@@ -20,7 +22,8 @@ func (b *Broadcast) listStandbyReceivers(entry *decisions.Entry, layout *overlay
 		source := b.schedule.GetRoles(entry.GetSlot()).Source
 		isHubNew := !source.GetPosition(layout.GetOccupant(hubIndex)).IsHub
 		for _, index := range edges {
-			if id := layout.GetOccupant(index); layout.Roster.Lists(id) && (isHubNew || urgency >= layout.Positions[index].CopyUrgency) {
+			id := layout.GetOccupant(index)
+			if layout.Roster.Lists(id) && (isHubNew || urgency >= layout.Positions[index].CopyUrgency) {
 				ids = append(ids, id)
 			}
 		}
@@ -28,8 +31,8 @@ func (b *Broadcast) listStandbyReceivers(entry *decisions.Entry, layout *overlay
 	return ids
 }
 
-// listStandbyEdges returns the edge sites to which the controller sends a copy of a certificate of slot, as their standby hub.
-// Only a change of the output is worth that.
+// listStandbyEdges returns the edge sites to which the controller sends a copy of a certificate of slot, as their
+// standby hub. Only a change of the output is worth that.
 func (b *Broadcast) listStandbyEdges(slot model.Slot, layout *overlay.Layout) (ids []model.NodeID) {
 	if b.schedule.Topology.GetMaxCellSize() == 0 || !b.decisions.HasUnappliedChange(slot) {
 		return nil
@@ -40,8 +43,9 @@ func (b *Broadcast) listStandbyEdges(slot model.Slot, layout *overlay.Layout) (i
 	return slices.DeleteFunc(ids, layout.Roster.Unlisted.Contains)
 }
 
-// chooseHubPeers returns the peers for an edge site's next attempt to get an item of slot. A core site would
-// ask peerCount. The first attempt asks the hubs. If the candidate that answered the last pull is neither, that one comes first.
+// chooseHubPeers returns the peers for an edge site's next attempt to get an item of slot. A core site would ask
+// peerCount. The first attempt asks the hubs. If the candidate that answered the last pull is neither, that one comes
+// first.
 func (b *Broadcast) chooseHubPeers(slot model.Slot, item wire.Item, peerCount int) (peers []model.NodeID) {
 	const hubCount = 2
 	layout, askedCount := b.schedule.GetLayout(slot), len(b.slots.Get(slot).repairs[item].peers)
@@ -51,7 +55,8 @@ func (b *Broadcast) chooseHubPeers(slot model.Slot, item wire.Item, peerCount in
 	}
 	peerCount = min(peerCount, peersPerAttempt)
 	// The active hub can have crashed, and on a long link a second attempt would not renew the lease.
-	if item == wire.ItemDecision && askedCount == 0 && peerCount == peersPerAttempt && layout.GetPosition(b.ctx.ID).IsSlow {
+	if item == wire.ItemDecision && askedCount == 0 && peerCount == peersPerAttempt &&
+		layout.GetPosition(b.ctx.ID).IsSlow {
 		peerCount++
 	}
 	for step := range min(peerCount, len(candidates)) {
@@ -68,7 +73,8 @@ func (b *Broadcast) searchHub() {
 	}
 }
 
-// addSubscriber records that id gets an item of slot on its arrival. The edge sites of two cells have room beside the core sites.
+// addSubscriber records that id gets an item of slot on its arrival. The edge sites of two cells have room beside the
+// core sites.
 func (b *Broadcast) addSubscriber(slot model.Slot, item wire.Item, id model.NodeID) {
 	state, topology := &b.slots.Get(slot).repairs[item], b.schedule.Topology
 	limit := maxSubscribers
@@ -80,9 +86,9 @@ func (b *Broadcast) addSubscriber(slot model.Slot, item wire.Item, id model.Node
 	}
 }
 
-// isVerdictDeferrable reports whether the controller is an edge site whose output does not wait for the verdict of entry.
-// It then pulls that only once it is overdue. On a long link, the usual repair starts before the heads stop waiting for
-// a timeout. They wait for none in a steady slot.
+// isVerdictDeferrable reports whether the controller is an edge site whose output does not wait for the verdict of
+// entry. It then pulls that only once it is overdue. On a long link, the usual repair starts before the heads stop
+// waiting for a timeout. They wait for none in a steady slot.
 func (b *Broadcast) isVerdictDeferrable(entry *decisions.Entry) bool {
 	return b.schedule.IsEdge() && !entry.IsSteady && !b.decisions.HasUnappliedChange(entry.GetSlot())
 }
@@ -101,8 +107,8 @@ func (b *Broadcast) isNeededForArming(certificate *wire.Certificate) bool {
 	return b.schedule.Topology.GetMaxCellSize() > 0 && !b.decisions.Load(certificate.Anchor).IsMarked()
 }
 
-// hasAwaitedCell reports whether a head that issues the action certificate of slot now can have waited for the report of
-// a cell, which alone can exceed max_excluded. The other heads have then not had that report.
+// hasAwaitedCell reports whether a head that issues the action certificate of slot now can have waited for the report
+// of a cell, which alone can exceed max_excluded. The other heads have then not had that report.
 func (b *Broadcast) hasAwaitedCell(slot model.Slot, layout *overlay.Layout) bool {
 	return layout.GetMaxCellSize() > 0 && b.ctx.Now > slot.GetStart()+layout.Timing.ActionDeadline+layout.Timing.Hop
 }

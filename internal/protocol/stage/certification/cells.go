@@ -9,8 +9,8 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 )
 
-// Edge sites cannot reach each other, so the aggregator of a cell is a core site: the one that has sent them the decision
-// instead of the active hub, or the standby hub for a certifier. It reports only the edge sites that have
+// Edge sites cannot reach each other, so the aggregator of a cell is a core site: the one that has sent them the
+// decision instead of the active hub, or the standby hub for a certifier. It reports only the edge sites that have
 // bypassed the active hub or were polled, because the sums of overlapping statements cannot be added.
 
 // getCellRange returns the positions of the cell that has the edge site at index.
@@ -44,8 +44,9 @@ func (s *acknowledgerSlot) findCellAggregator(leaves wire.LeafRange) *aggregator
 	return s.aggregators[index]
 }
 
-// prepareCellAggregator precedes the merge of a bypass of the edge site at index. The first bypass of a cell starts its aggregator.
-// Once there are more than loss explains, that also polls for those that were lost, or went to another candidate.
+// prepareCellAggregator precedes the merge of a bypass of the edge site at index. The first bypass of a cell starts its
+// aggregator. Once there are more than loss explains, that also polls for those that were lost, or went to another
+// candidate.
 func (a *Acknowledger) prepareCellAggregator(entry *decisions.Entry, index int) {
 	slot, layout := entry.GetSlot(), a.schedule.GetLayout(entry.GetSlot())
 	leaves, hub := getCellRange(layout, index), layout.Positions[layout.Positions[index].Parent]
@@ -109,7 +110,8 @@ func (c *Certifier) delegateCells(round *certifierSlot, due []int, limit int) (s
 		sent := delegation{id: standby, leaves: getCellRange(layout, index), polledAt: c.ctx.Now + position.Hop}
 		sent.expiresAt = sent.polledAt + getRangeRoundTrip(layout, position, sent.leaves) + 2*position.Hop
 		round.delegations = append(round.delegations, sent)
-		// If the standby hub ignores this second delegation too, no path to the cell is left. So its timeouts start now.
+		// If the standby hub ignores this second delegation too, no path to the cell is left. So its timeouts start
+		// now.
 		if expiresAt != 0 {
 			round.recordDelegatedPolls(standby, sent.leaves)
 			round.unreachableCells = append(round.unreachableCells, layout.Positions[index].Parent)

@@ -20,7 +20,10 @@ func newHubFixture(rank int) (*fixture, model.Cell) {
 		cluster.Links = append(cluster.Links, link)
 	}
 	cluster.Cells = hubs.AssignCells(&cluster)
-	f := newFixtureWithTopology(overlay.NewTopology(cluster), func(*overlay.Topology) model.NodeID { return cluster.Cells[0].Hubs[rank] })
+	f := newFixtureWithTopology(
+		overlay.NewTopology(cluster),
+		func(*overlay.Topology) model.NodeID { return cluster.Cells[0].Hubs[rank] },
+	)
 	f.Decide(next-2, 500)
 	f.Decide(next-1, 500)
 	return f, cluster.Cells[0]
@@ -52,6 +55,11 @@ func TestStandbyHubSendsOneMergedOfferToAnotherCollector(t *testing.T) {
 	}
 	primary := f.Schedule.GetCollector(next, f.layout, f.layout.GetPosition(cell.Hubs[0]).Group)
 	if sent.Messages[0].Target != wire.ToHead || sent.To[0] == primary {
-		t.Errorf("target=%d receiver=%d, expected a collector other than the active hub's, %d", sent.Messages[0].Target, sent.To[0], primary)
+		t.Errorf(
+			"target=%d receiver=%d, expected a collector other than the active hub's, %d",
+			sent.Messages[0].Target,
+			sent.To[0],
+			primary,
+		)
 	}
 }
