@@ -24,6 +24,19 @@ The two misses of the third row were in slots in which many sites pulled at once
 
 `quiet-5ms`, `quiet-10ms` and `quiet-cellular` have the same datagrams and bytes as before, because trees of 1,000 sites have no relay of relays.
 
+## Gateway CPUs
+
+`harsh/gateway-cpu` has 2,500 sites whose CPUs are 20 times slower. Its broadcast of a long steady decision ends at about 135 ms, and the last timely pull is at 127.
+
+| When no margin may delay the pull | On time |
+|---|--:|
+| If the estimate from the value's size precedes that time | 91% |
+| If the site's last two decisions came before that time | 92% |
+| **If they came within a hop after it,** since the peers need the decision only once the pull reaches them | 97, 99 and 100% on three seeds |
+| If either of them did (not kept) | The same, with 5% more datagrams on noisy hosts |
+
+The needless pulls add 2% to the datagrams. One copy for every site would add over 40%.
+
 ## What remains
 
 A repaired site decides at about 147 ms, so the margin is 3 ms, and 160 slots do not show 99.9%. A smaller steady decision would widen it.

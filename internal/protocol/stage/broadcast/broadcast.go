@@ -103,9 +103,7 @@ func (b *Broadcast) StartSlot() {
 	}
 	// A long value lengthens the votes as much as the broadcast, and the next one is probably as long.
 	if previous := b.decisions.FindDecided(b.decisions.NewestDecided); previous != nil && previous.Value.Output.Encoded != "" {
-		extraDelay := GetExtraDelay(b.schedule, previous)
-		// The margin of a second extraDelay must not make the repair miss the deadline.
-		dueAt = b.limitPullDelay(slot, dueAt+extraDelay, extraDelay)
+		dueAt += 2 * GetExtraDelay(b.schedule, previous)
 	}
 	// If the output changes, copies cover a loss. A missing decision is then late, as on busy hosts, and
 	// pulls by all controllers would delay it further. So they wait for as long as two attempts still meet the deadline.

@@ -81,13 +81,8 @@ func (b *Broadcast) scheduleRepair(slot model.Slot, item wire.Item, dueAt time.D
 		state.dueAt = dueAt
 		// A later repair of the verdict would make the outputs differ.
 		if item == wire.ItemDecision {
-			hop := b.schedule.GetTiming().Hop
-			measuredDelay := b.lateness.getDelay(hop, b.schedule.GetLayout(slot).GetPosition(b.ctx.ID).IsLossy)
-			// Lateness of less than a hop varies with the size of the value, and does not show that this decision is late.
-			if measuredDelay < 2*hop {
-				measuredDelay = b.limitPullDelay(slot, dueAt, measuredDelay) - dueAt
-			}
-			dueAt = min(dueAt+max(measuredDelay, b.schedule.GetDecisionSizeDelay()), b.getMeasuredPullTime(slot))
+			measuredDelay := b.lateness.getDelay(b.schedule.GetTiming().Hop, b.schedule.GetLayout(slot).GetPosition(b.ctx.ID).IsLossy)
+			dueAt = min(dueAt+max(measuredDelay, b.schedule.GetDecisionSizeDelay()), b.getLatestFirstPull(slot))
 		}
 		b.SetTimer(step.TimerKind(item), slot, dueAt)
 	}
@@ -150,7 +145,7 @@ func (b *Broadcast) finishRepair(from model.NodeID, slot model.Slot, item wire.I
 		b.observeLivePeer(from)
 	}
 	if item == wire.ItemDecision {
-		if b.GetOrigin(from, slot) != OriginPull && !b.decisions.Load(slot).IsSteady {
+		if b.GetOrigin(from, slot) != OriginPull {
 			b.arrivals.addSample(b.ctx.Now - slot.GetStart())
 		}
 		b.slots.Get(slot).wasDecidedLate = lateness > 0 || state.attemptCount > 0 && b.ctx.Now > state.answerDueAt

@@ -9,18 +9,6 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 )
 
-// limitPullDelay returns dueAt plus margin, or the last time at which a pull of the decision of slot still meets
-// model.DecisionDeadline, if that lies between the two. A controller that gets copies in every slot keeps the whole
-// margin, because its decision is then late rather than lost. See journal/steady-repair-deadline.md.
-func (b *Broadcast) limitPullDelay(slot model.Slot, dueAt, margin time.Duration) time.Duration {
-	position := b.schedule.GetLayout(slot).GetPosition(b.ctx.ID)
-	lastTimelyAt := slot.GetStart() + model.DecisionDeadline - b.getRepairTime(slot)
-	if dueAt > lastTimelyAt || position.HasCopies && position.CopyUrgency == overlay.UrgencySteady {
-		return dueAt + margin
-	}
-	return min(dueAt+margin, lastTimelyAt)
-}
-
 // getRepairTime returns the time from a pull of the decision of slot to its answer.
 func (b *Broadcast) getRepairTime(slot model.Slot) time.Duration {
 	// The answer can have a verdict and the whole output state, and is serialized by both links.
@@ -28,8 +16,7 @@ func (b *Broadcast) getRepairTime(slot model.Slot) time.Duration {
 	return 2*b.schedule.GetLayout(slot).GetPosition(b.ctx.ID).Hop + 2*b.schedule.GetOwnPath().GetSerializationTime(answerBytes)
 }
 
-// arrivalHistory holds the offsets from the slot's start at which the tree delivered the last decisions that were not
-// steady, newest first.
+// arrivalHistory holds the offsets from the slot's start at which the tree delivered the last decisions, newest first.
 type arrivalHistory struct {
 	offsets     [8]time.Duration
 	sampleCount int
@@ -51,17 +38,27 @@ func (h *arrivalHistory) getUsualOffset() time.Duration {
 	return sorted[h.sampleCount-2]
 }
 
-// getMeasuredPullTime returns a time for the first pull of the decision of slot that follows its usual arrival, and
-// lets two attempts, or else one, meet model.DecisionDeadline. It returns model.Never unless the trunks are narrow:
-// there the schedule assumes full queues, and can be too late for a decision that usually arrives 50 ms earlier.
-func (b *Broadcast) getMeasuredPullTime(slot model.Slot) time.Duration {
-	if !b.schedule.Topology.HasNarrowTrunks() || b.schedule.LacksSpareCapacity() || b.schedule.GetOwnPath().IsNarrow() {
+// getLatestFirstPull returns the time past which no margin may delay the first pull of the decision of slot, so that the
+// repair meets model.DecisionDeadline. It returns model.Never if a decision that is missing by then is probably late,
+// and not lost, or if the links have no room for needless pulls. See journal/steady-repair-deadline.md.
+func (b *Broadcast) getLatestFirstPull(slot model.Slot) time.Duration {
+	if b.schedule.LacksSpareCapacity() || b.schedule.GetOwnPath().IsNarrow() {
 		return model.Never
 	}
-	usualOffset, repairTime := b.arrivals.getUsualOffset(), b.getRepairTime(slot)
-	lastTimelyOffset := model.DecisionDeadline - timeconst.SkewAllowance - repairTime
-	if usualOffset > lastTimelyOffset-repairTime/4 {
+	layout := b.schedule.GetLayout(slot)
+	position, usualOffset, repairTime := layout.GetPosition(b.ctx.ID), b.arrivals.getUsualOffset(), b.getRepairTime(slot)
+	lastTimelyOffset := model.DecisionDeadline - repairTime
+	// The schedule assumes full queues there, and can be too late for a decision that usually arrives 50 ms earlier.
+	if b.schedule.Topology.HasNarrowTrunks() {
+		if lastTimelyOffset -= timeconst.SkewAllowance; usualOffset > lastTimelyOffset-repairTime/4 {
+			return model.Never
+		}
+		return slot.GetStart() + min(max(usualOffset+repairTime, lastTimelyOffset-repairTime), lastTimelyOffset)
+	}
+	// The peers need the decision only once the pull has reached them.
+	isProbablyLate := layout.Timing.GetPullOffset(position) > lastTimelyOffset || usualOffset > lastTimelyOffset+position.Hop
+	if isProbablyLate || position.HasCopies && position.CopyUrgency == overlay.UrgencySteady {
 		return model.Never
 	}
-	return slot.GetStart() + min(max(usualOffset+repairTime, lastTimelyOffset-repairTime), lastTimelyOffset)
+	return slot.GetStart() + lastTimelyOffset
 }
