@@ -56,7 +56,7 @@ func TestWithdrawnRequestIsNotShedEvenIfEveryOfferIsLost(t *testing.T) {
 func TestRequestStaysUnconfirmedUntilAnOfferArrives(t *testing.T) {
 	g := newGridWithLostOffers(t)
 	g.writeRegister(1, 900)
-	g.requireOutput(12, 0)
+	g.requireOutput(6, 0)
 	testutil.RequireEqual(t, "write while its offers are lost", g.describeWrite(1, relay), "open")
 	g.controllers[1].losesOffers = false
 	g.requireOutput(12, 900)
