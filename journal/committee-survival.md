@@ -104,7 +104,7 @@ With that corrected, the first change in the scenario of CF4 takes 35 to 44 s in
 
 ## What the campaign found
 
-Three runs in 16 now have a timeout of 2 to 10 s, and 5% of the seeds erode the committee. No failure in those runs needed a substitute.
+Three runs in 16 now have a timeout of 2 to 10 s, and 5% of the seeds erode the committee. In 2,450 runs of all modes, no failure involved a substitute. Two failed alike before these changes.
 
 - Seed 6430478 showed an older bug. An outage left a new committee's start slot open, and the first decided slot, four later, still admitted the request of a removed site. Only the start slot now uses the previous members.
 - Seed 6430047 left one output invalid for 1.7% of the time, with a lossy link of 100 ms and a budget of 16. It has no replacement, and 33 other seeds of it pass. It is not traced.
