@@ -50,7 +50,10 @@ New bytes delay a decision at every hop. The time from the cut-off until all 1,0
 
 With 20 orders at once, up to two slots miss the 150 ms, and the certificate names a later instant. All sites still
 act within the 0.1 ms by which their clocks differ. A quiet slot takes 82.2 to 82.6 kB without groups, exactly as much
-with 20 idle ones, and 82.1 to 84.1 kB with 20 levels.
+with 20 idle ones, and 82.1 to 84.1 kB with 20 levels. Five scenarios without groups kept their histories byte for byte.
+
+At 2,500 sites in 250 groups, the grid and one group take 236 ms, 20 relays at once 256 ms, and one order for 28 further
+groups 279 ms (one seed).
 
 ## Shares
 
@@ -66,8 +69,16 @@ sites of each group still shed at least its level.
 |---|---|---|
 | One slot applied a command, and then a newer opposite one for some of its groups. The origin saw no effect, and reported a refusal | with the next, 30 of 146 | A slot applies the newest command first. The origin reports a failure only if the records prove it |
 | A scheduled order was not stored, because a standing one covered it. A partial release then lowered that, and the turn was lost | 19 of 250 | Only orders with the same start cover each other |
+| A handover also kept the block that had started it, if that ended meanwhile | 5 of 2,000 | Only orders that had ended by its slot stay |
+| A full disk with failing syncs lost the journal's entry of a level. The history showed equal kW, so the restart showed a share without the level | 1 of 2,000 | The start compares the history's levels too |
 | An order from shadow mode that was still being offered became real in the first slot after it | Unit test | That slot counts as a release of all groups |
 | With over 16 relays repeating their raises, the shared overflow record would have refused every delayed release | Reading | The record of a group's raises is part of its order, and never overflows |
+
+Three further runs of 4,000 broke the bounds on rounds or strides. Two of them do so without groups too.
+
+Of 18 deliberately broken variants, the campaign catches 15 within 13 seeds. It misses a checkpoint without orders, an
+exchanged output without levels, and a decision from catch-up that counts as unchanged. Each of those has its own test.
+At first all 18 seemed caught, but these three had only failed on a seed that the unchanged code failed too.
 
 The first guess was that levels must freeze during a suspension, like the grid-wide output. They need not: no policy
 latches them, so the newest marked slot is always right. Only raises are ignored then, because they have no end.

@@ -76,7 +76,7 @@ func (s *Store) hasTraceOfChange(votes []model.Vote) bool {
 		return s.newest.state == model.RunStateCrashed && hasOutput && slot > s.newest.output.Slot && output != s.newest.output.GetOutput()
 	}
 	for record := range s.ListRecords(s.endSlot-model.Slot(maxEntryGap/model.SlotDuration), noSlot-1) {
-		if isChange(record.Slot, record.HasOutput, model.Output{Kilowatts: record.OutputKilowatts}) {
+		if isChange(record.Slot, record.HasOutput, model.Output{Kilowatts: record.OutputKilowatts, Levels: record.Levels}) {
 			return true
 		}
 	}

@@ -22,10 +22,12 @@ func openOutputJournal(directory *dataDirectory, records *history) (*outputJourn
 	// Only a change makes an entry, so the history can have a later slot. If that has another output, the journal has lost its end.
 	output := &j.newest.output
 	applied := records.findAppliedOutput(max(output.Slot+1, records.endSlot-model.Slot(maxEntryGap/model.SlotDuration)), records.endSlot-1)
-	if !isLast || j.newest.isSuperseded || output.Armed && applied.Slot != 0 && applied.Kilowatts != output.Kilowatts {
+	hasLostEnd := output.Armed && applied.Slot != 0 && applied.GetOutput() != output.GetOutput()
+	// A process never starts with the levels of groups, so it shows no output that had any.
+	if !isLast || j.newest.isSuperseded || hasLostEnd || output.Levels != "" || applied.Levels != "" {
 		output.IsOutdated = true
 	}
-	if output.Slot != 0 && applied.Slot != 0 && applied.Kilowatts == output.Kilowatts {
+	if output.Slot != 0 && applied.Slot != 0 && applied.GetOutput() == output.GetOutput() {
 		output.Slot, output.KnownDepth = applied.Slot, applied.KnownDepth
 	}
 	if j.newest.state == model.RunStateRunning {
@@ -76,6 +78,7 @@ func (h *history) findAppliedOutput(first, last model.Slot) (output model.Actuat
 	for record := range h.ListRecords(first, last) {
 		if record.AppliedAt != 0 && record.HasOutput {
 			output = model.Actuation{Slot: record.Slot, Kilowatts: record.OutputKilowatts, KnownDepth: record.GetMarkedDepth()}
+			output.Levels = record.Levels
 		}
 	}
 	return output

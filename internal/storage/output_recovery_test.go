@@ -45,6 +45,17 @@ func TestHistoryShowsThatTheJournalHasLostItsEnd(t *testing.T) {
 	}
 }
 
+func TestHistoryShowsThatTheJournalHasLostALevel(t *testing.T) {
+	disk, store := createStore(t)
+	bufferOutput(store, 1, 500, true)
+	record := model.SlotRecord{Slot: baseSlot + 40, Decision: model.Decision{HasOutput: true, OutputKilowatts: 500}, AppliedAt: getTime(11)}
+	record.Levels, record.HasLevels = record.Levels.ReplaceLevel(1, 9000), true
+	writeAndSyncRecords(t, store, []model.SlotRecord{record})
+	disk.KillProcess()
+	_, recovered := openStore(t, disk)
+	testutil.RequireEqual(t, "is outdated", recovered.LastOutput.IsOutdated, true)
+}
+
 func TestOnlyARebootDuringAChangeOutdatesTheOutput(t *testing.T) {
 	for _, test := range []struct {
 		bootID                            string

@@ -11,6 +11,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -119,9 +120,11 @@ func TestRotaOutlastsItsSenderAndAFullRestartWithoutADip(t *testing.T) {
 
 func TestScheduleOutlastsAResume(t *testing.T) {
 	t.Parallel()
+	// Only the checkpoints of the sites that are no acceptors remain.
 	source := parseScenario(t, "controllers: 7\nmax_faults: 1\nzones: 2\nslots: 240\n"+zeroProposals+`faults:
-  - {at_slot: 40, action: kill, target: {ids: [0, 1, 2, 3, 4, 5]}, disk: empty, duration_ms: 1000}
-  - {at_slot: 60, every_slots: 20, action: resume, target: {ids: [6]}}`)
+  - {at_slot: 40, action: kill, target: {role: acceptor, count: 5}, disk: empty, duration_ms: 1000}
+  - {at_slot: 41, action: kill, target: {random: 2}, duration_ms: 1000}
+  - {at_slot: 60, every_slots: 20, action: resume, target: {all: true}}`)
 	addAreas(source)
 	addRaises(source, 10, 1, 1000)
 	source.Groups.Commands = append(source.Groups.Commands, scenario.GroupCommand{
@@ -131,6 +134,21 @@ func TestScheduleOutlastsAResume(t *testing.T) {
 	testutil.RequireEqual(t, "change count", len(changes), 2)
 	testutil.RequireEqual(t, "levels", maps.Collect(changes[1].output.Levels.ListLevels()), map[model.GroupID]uint32{1: 1000, 2: 2000})
 	testutil.RequireEqual(t, "sites with the scheduled level", changes[1].siteCount, source.Controllers)
+}
+
+func TestSiteAdoptsAMissedLevelDuringAStall(t *testing.T) {
+	t.Parallel()
+	source := parseScenario(t, smallCluster+withoutLoss+zeroProposals+`slots: 60
+faults: [{at_slot: 8, action: isolate, target: {ids: [18, 19, 20]}, duration_ms: 6000}]`)
+	addAreas(source)
+	addRaises(source, 14, 3, 9000)
+	result := runSimulationWithStatuses(t, source, sim.Options{DropDatagram: func(datagram sim.TracedDatagram) bool {
+		_, isExchange := findMessage[*wire.OutputExchange](&datagram)
+		return !isExchange && !datagram.SentAt.IsWarmUp && datagram.SentAt.SlotIndex >= adoptionStallSlot
+	}})
+	result.checkStatuses(adoptionReturnSlot+6, source.Slots, "the level everywhere, disarmed", func(status *model.Status) bool {
+		return status.Output.Levels.GetKilowatts(3) == 9002 && !status.Output.Armed
+	})
 }
 
 func TestOrderForAMostlyAbsentGroupNeedsForce(t *testing.T) {
