@@ -70,17 +70,18 @@ func newNodeCommand() *cobra.Command {
 	return command
 }
 
-// loadConfig reads the cluster file, unless the launcher has passed its content. lab can be nil.
-func (o *nodeOptions) loadConfig(lab *labcontrol.Server) (*config.Config, error) {
+// loadConfig reads the cluster file, unless the launcher has passed its content. lab and stored can be nil.
+func (o *nodeOptions) loadConfig(lab *labcontrol.Server, stored *config.Config) (*config.Config, error) {
 	if lab != nil && lab.Settings.Config != nil {
 		return lab.Settings.Config, nil
 	}
-	return config.LoadEdited(*o.configPath)
+	return config.LoadSimilar(*o.configPath, stored)
 }
 
 // buildOptions also returns the configuration on which the controller starts.
 func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) (options node.Options, start *config.Config, err error) {
-	clusterConfig, err := o.loadConfig(lab)
+	directory := node.ReadStoredConfig(o.dataDirectory)
+	clusterConfig, err := o.loadConfig(lab, directory.Content)
 	if err != nil {
 		return options, nil, err
 	}
@@ -92,7 +93,7 @@ func (o *nodeOptions) buildOptions(lab *labcontrol.Server, logOutput io.Writer) 
 		return options, nil, errors.New("--data-dir is empty, expected a directory")
 	}
 	id := model.NodeID(o.id)
-	stored, err := node.ReadStartConfig(clusterConfig, id, o.dataDirectory)
+	stored, err := directory.SelectStartConfig(clusterConfig, id)
 	if err != nil {
 		return options, nil, err
 	}

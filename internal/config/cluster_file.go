@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"go.yaml.in/yaml/v3"
 
@@ -18,6 +19,9 @@ import (
 // MaxClusterFileBytes is the size of the largest cluster file.
 const MaxClusterFileBytes = 8 << 20
 
+// emptyControllerLines stands in for the result of formatControllerLines while the YAML library has the file.
+const emptyControllerLines = "\ncontrollers: []\n"
+
 // ErrUnloadable is the error for a configuration whose cluster file Load would refuse.
 var ErrUnloadable = errors.New("a controller could not load the cluster file")
 
@@ -26,6 +30,39 @@ func Load(path string) (*Config, error) { return loadClusterFile(path, parseClus
 
 // LoadEdited is Load for a file that can have an OpenCommittee.
 func LoadEdited(path string) (*Config, error) { return loadClusterFile(path, ParseEdited) }
+
+// LoadSimilar is LoadEdited, but several times faster if the file has the controllers of similar, as gridpact writes them.
+// similar can be nil.
+func LoadSimilar(path string, similar *Config) (*Config, error) {
+	return loadClusterFile(path, func(content []byte) (*Config, error) {
+		if parsed := parseWithKnownControllers(content, similar); parsed != nil {
+			return parsed, nil
+		}
+		return ParseEdited(content)
+	})
+}
+
+// parseWithKnownControllers spares the YAML library the lines of the controllers. It returns nil unless content has
+// exactly those of known, and is valid.
+func parseWithKnownControllers(content []byte, known *Config) *Config {
+	if known == nil {
+		return nil
+	}
+	entries := newDocument(known.copyWithoutFeeders()).Controllers
+	lines, err := formatControllerLines(entries)
+	before, after, hasLines := bytes.Cut(content, lines)
+	if err != nil || !hasLines {
+		return nil
+	}
+	// A further entry after the lines is a syntax error here.
+	parsed, err := decodeDocument(slices.Concat(before, []byte(emptyControllerLines), after))
+	if err != nil || len(parsed.Controllers) > 0 {
+		return nil
+	}
+	parsed.Controllers = entries
+	config, _ := parsed.buildConfig() // ParseEdited reports the error.
+	return config
+}
 
 func loadClusterFile(path string, parse func([]byte) (*Config, error)) (*Config, error) {
 	content, err := inputfile.Read(path, MaxClusterFileBytes)
@@ -75,6 +112,14 @@ func parseClusterFile(content []byte) (*Config, error) {
 
 // ParseEdited is LoadEdited for the content of a file. It leaves the paths as they are.
 func ParseEdited(content []byte) (*Config, error) {
+	parsed, err := decodeDocument(content)
+	if err != nil {
+		return nil, err
+	}
+	return parsed.buildConfig()
+}
+
+func decodeDocument(content []byte) (*document, error) {
 	parsed := newDefaultDocument()
 	err := strictyaml.Decode(content, &parsed)
 	switch {
@@ -86,7 +131,7 @@ func ParseEdited(content []byte) (*Config, error) {
 	case err != nil:
 		return nil, err
 	}
-	return parsed.buildConfig()
+	return &parsed, nil
 }
 
 // FormatClusterFile is RenderClusterFile, and also verifies that a controller can load the result.
@@ -136,7 +181,7 @@ func RenderClusterFile(config *Config) ([]byte, error) {
 	if err := errors.Join(encoder.Encode(&root), encoder.Close()); err != nil {
 		return nil, err
 	}
-	file := bytes.Replace(content.Bytes(), []byte("\ncontrollers: []\n"), controllerLines, 1)
+	file := bytes.Replace(content.Bytes(), []byte(emptyControllerLines), controllerLines, 1)
 	// Long names can take a valid configuration beyond the limits of a file.
 	if len(file) > MaxClusterFileBytes {
 		return nil, fmt.Errorf("%w: size=%d bytes, expected at most %d", ErrUnloadable, len(file), MaxClusterFileBytes)

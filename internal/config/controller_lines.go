@@ -11,13 +11,25 @@ import (
 )
 
 // The YAML library takes over a second and 300 MB for 10,000 controllers, in a process that also runs the slots.
-// So their lines are written here, and the library only quotes the values that match neither pattern.
-var (
-	// plainPattern matches text that YAML reads as no number, boolean or null: a word and a number, or a public key with a letter of no exponent.
-	plainPattern = regexp.MustCompile(`^([a-zA-Z][\w-]*\d|\d[0-9a-f]{2,}[a-df][0-9a-f]*)$`)
-	// quotedPattern matches an IPv4 address with a port.
-	quotedPattern = regexp.MustCompile(`^\d+\.[\d.]+:\d+$`)
-)
+// So their lines are written here, and the library only quotes the values that are neither plain nor an address.
+
+// quotedPattern matches an IPv4 address with a port.
+var quotedPattern = regexp.MustCompile(`^\d+\.[\d.]+:\d+$`)
+
+// isPlain reports whether YAML reads text as no number, boolean or null: it is a word and a number, or a public key
+// with a letter of no exponent. A regular expression takes 3 µs for each key.
+func isPlain(text string) bool {
+	const digits, letters = "0123456789", "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	consistsOf := func(part, characters string) bool { return strings.TrimLeft(part, characters) == "" }
+	switch {
+	case len(text) < 2:
+		return false
+	case consistsOf(text[:1], letters):
+		return consistsOf(text, letters+digits+"_-") && consistsOf(text[len(text)-1:], digits)
+	default:
+		return len(text) > 3 && consistsOf(text, digits+"abcdef") && strings.ContainsAny(text[3:], "abcdf")
+	}
+}
 
 // flowFormatter formats the values of flow mappings. It holds the results of the library, by the Go syntax of their values.
 type flowFormatter map[string]string
@@ -27,7 +39,7 @@ func (f flowFormatter) formatValue(value any) (string, error) {
 	case int, uint32, bool:
 		return fmt.Sprint(value), nil
 	case string:
-		if plainPattern.MatchString(typed) {
+		if isPlain(typed) {
 			return typed, nil
 		} else if quotedPattern.MatchString(typed) {
 			return "'" + typed + "'", nil

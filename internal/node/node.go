@@ -38,7 +38,7 @@ type Options struct {
 	Config        *config.Config
 	ID            model.NodeID
 	DataDirectory string
-	// Start is the result of ReadStartConfig, or zero. It saves Open from decoding that configuration again.
+	// Start is the result of SelectStartConfig, or zero. It saves Open from decoding that configuration again.
 	Start StartConfig
 	// SiteKeyFile may be missing while the configuration has no public key for ID.
 	SiteKeyFile string

@@ -17,14 +17,32 @@ type StartConfig struct {
 	record *model.Configuration
 }
 
-// ReadStartConfig does not lock or change dataDirectory.
-func ReadStartConfig(file *config.Config, id model.NodeID, dataDirectory string) (StartConfig, error) {
+// StoredConfig is what a start reads of the data directory before the cluster file.
+type StoredConfig struct {
+	// StartConfig is zero without a readable configuration.
+	StartConfig
+	records []model.ConfigurationRecord
+	err     error
+}
+
+// ReadStoredConfig does not lock or change dataDirectory. SelectStartConfig reports its errors.
+func ReadStoredConfig(dataDirectory string) (stored StoredConfig) {
 	files := migration.NewReadOnlyFS(storage.OSFS{IsReadOnly: true})
-	records, err := storage.ReadConfigurations(files, dataDirectory, storage.NewestEpoch)
-	if err != nil {
-		return StartConfig{}, err
+	stored.records, stored.err = storage.ReadConfigurations(files, dataDirectory, storage.NewestEpoch)
+	if newest := storage.FindNewestCommitted(stored.records); newest != nil {
+		if content, err := config.Decode(newest); err == nil {
+			stored.StartConfig = StartConfig{content, newest}
+		}
 	}
-	return selectStartConfig(file, id, records, StartConfig{})
+	return stored
+}
+
+// SelectStartConfig returns the stored configuration, or else file.
+func (s StoredConfig) SelectStartConfig(file *config.Config, id model.NodeID) (StartConfig, error) {
+	if s.err != nil {
+		return StartConfig{}, s.err
+	}
+	return selectStartConfig(file, id, s.records, s.StartConfig)
 }
 
 // selectStartConfig reuses the content of earlier, if the newest of records is still the same.

@@ -86,6 +86,10 @@ func BenchmarkStep(b *testing.B) {
 			run  func(iteration int)
 		}{
 			{"start/cluster_file", func(int) { _, err := config.LoadEdited(path); testutil.RequireNoError(b, err) }},
+			{"start/stored_cluster_file", func(int) {
+				_, err := config.LoadSimilar(path, decoded.view.Content)
+				testutil.RequireNoError(b, err)
+			}},
 			{"task/decode", func(int) {
 				record, err := catalog.ParseRecord(next.Record)
 				testutil.RequireNoError(b, err)
