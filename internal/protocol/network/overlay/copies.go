@@ -111,7 +111,9 @@ func (b *builder) planCopies(index int) (count int, urgency Urgency) {
 	// The whole subtree of a relay pulls after one loss. One of those attempts may fail, so it needs time for a second.
 	isCriticalRelay := !position.IsLeaf() && (position.IsLossy || position.IsHub || repairEnd+2*position.Hop > model.DecisionDeadline)
 	// Below a relay of relays, so many pull that an attempt often fails. While requests stand, even a steady decision is long.
-	lacksSecondAttempt := b.hasRelayChild(position) && b.isLossFrequent(path) && b.canMeetDeadline() &&
+	// Slow processors answer a pull late while they store the decision, so there a single attempt has no margin either.
+	isRepairUnreliable := b.hasRelayChild(position) || b.core.handlingDelay > timeconst.HandlingAllowance
+	lacksSecondAttempt := isRepairUnreliable && b.isLossFrequent(path) && b.canMeetDeadline() &&
 		repairEnd+b.getLongSpreadDelay()+2*position.Hop > model.DecisionDeadline
 	// With cells, every slot has several losses. The pull of a steady or a long decision is later than scheduled.
 	lacksMargin := len(b.cells) > 0 && b.isLossFrequent(path) && b.canMeetDeadline() &&
