@@ -68,6 +68,9 @@ func (o KeyOverrides) GetKey(epoch *Config, id model.NodeID) sitekey.PublicKey {
 // BuildKeyDirectory is epoch.BuildKeyDirectory without any overridden key.
 func (o KeyOverrides) BuildKeyDirectory(epoch *Config) sitekey.Directory {
 	directory, applicable := epoch.BuildKeyDirectory(), o.SelectApplicable(epoch)
+	if len(o) == 0 {
+		return directory
+	}
 	for id, override := range o {
 		// An epoch keeps the keys of its removed controllers, which the engine ignores only once it is in force.
 		_, isApplicable := applicable[id]

@@ -90,16 +90,20 @@ func writeSiteKeys(clusterFilePath string, keys []sitekey.PrivateKey) error {
 }
 
 // ListMembersWithoutKey returns the members that only the cluster key authenticates.
-func (c *Config) ListMembersWithoutKey() []model.NodeID {
-	hasKey := func(id model.NodeID) bool { return !c.Controllers[id].PublicKey.IsZero() }
-	return slices.DeleteFunc(c.Cluster.ListMembers(), hasKey)
+func (c *Config) ListMembersWithoutKey() (ids []model.NodeID) {
+	for id := range model.NodeID(len(c.Controllers)) {
+		if c.Controllers[id].PublicKey.IsZero() && c.Cluster.IsMember(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // BuildKeyDirectory returns the public keys, including those of removed controllers.
 func (c *Config) BuildKeyDirectory() sitekey.Directory {
 	keys := make([]sitekey.PublicKey, len(c.Controllers))
-	for id, controller := range c.Controllers {
-		keys[id] = controller.PublicKey
+	for id := range keys {
+		keys[id] = c.Controllers[id].PublicKey
 	}
 	return sitekey.Directory{Keys: keys, IsComplete: len(c.ListMembersWithoutKey()) == 0}
 }
