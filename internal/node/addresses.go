@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/backend"
@@ -104,13 +105,30 @@ func listAddresses(own model.NodeID, configurations ...*config.Config) []netip.A
 			addresses = append(addresses, address)
 		}
 	}
-	for _, id := range configurations[0].Cluster.Removed {
-		address := addresses[id]
-		if addresses[id] = (netip.AddrPort{}); !slices.Contains(addresses, address) {
-			addresses[id] = address
+	removed := configurations[0].Cluster.Removed
+	removedAddresses := make([]netip.AddrPort, len(removed))
+	for index, id := range removed {
+		removedAddresses[index], addresses[id] = addresses[id], netip.AddrPort{}
+	}
+	getUsed := indexAddresses(addresses)
+	// Of several removed controllers with one address, the last keeps it.
+	for index, address := range slices.Backward(removedAddresses) {
+		if !getUsed()[address] {
+			addresses[removed[index]], getUsed()[address] = address, true
 		}
 	}
 	return addresses
+}
+
+// indexAddresses returns a function that builds the set of addresses at its first call. Most clusters need none.
+func indexAddresses(addresses []netip.AddrPort) func() map[netip.AddrPort]bool {
+	return sync.OnceValue(func() map[netip.AddrPort]bool {
+		isUsed := make(map[netip.AddrPort]bool, len(addresses))
+		for _, address := range addresses {
+			isUsed[address] = true
+		}
+		return isUsed
+	})
 }
 
 // listPeerConfigurations returns the configurations that give the peers' addresses and keys, the preferred one first.
@@ -137,14 +155,14 @@ func (n *Node) updateAddresses(now model.Instant) {
 
 // listFormerAddresses returns, by ID, the addresses in epochs that configured lacks. A host that has lost its disk starts on one of them.
 func listFormerAddresses(configured []netip.AddrPort, epochs []*backend.Configuration) map[model.NodeID][]netip.AddrPort {
-	former := map[model.NodeID][]netip.AddrPort{}
+	former, getUsed := map[model.NodeID][]netip.AddrPort{}, indexAddresses(configured)
 	for _, epoch := range epochs {
 		for index, controller := range epoch.Content.Controllers[:min(len(configured), len(epoch.Content.Controllers))] {
 			id, address := model.NodeID(index), controller.Address
 			if epoch.Cluster.IsEdge(id) {
 				continue
 			}
-			if address != configured[id] && !slices.Contains(former[id], address) && !slices.Contains(configured, address) {
+			if address != configured[id] && !slices.Contains(former[id], address) && !getUsed()[address] {
 				former[id] = append(former[id], address)
 			}
 		}

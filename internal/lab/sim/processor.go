@@ -17,7 +17,7 @@ const (
 	eventCost = 300 * time.Nanosecond
 	// adoptionCost is charged per controller of the cluster for each record of a configuration: the node copies it, and
 	// lists the addresses and the keys.
-	adoptionCost = 150 * time.Nanosecond
+	adoptionCost = 100 * time.Nanosecond
 	// timeSlice is how long a process with further input keeps a core that others wait for.
 	timeSlice = 3 * time.Millisecond
 )
