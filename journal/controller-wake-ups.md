@@ -88,6 +88,29 @@ No caller has over 0.4% for its allocations. Five clusters of 100 processes then
 | No shrinking of stacks | 1.09, 0.89, 0.97 |
 | Profile-guided optimization, with the merged profiles of 250 processes | 1.21, 1.08, 1.08. Wrong guess: that it would help cold caches. It also adds 2 minutes of CPU time to a first build |
 
+## A fourth profile
+
+The targets were 0.6 ms for a leaf's changing slot, and 0.3 for a steady one. **The first is not reached.** `repro/benchmarks/cpu_by_role.py` ran two clusters of 100 processes at the same time on six
+cores of a busy Xeon, with the data on ext4. Each pair is the median leaf before and after, in ms per slot.
+
+| Change | Pairs | Gain |
+|---|---|--:|
+| No wake-up at an action certificate's `NotBefore` once the slot has a named mark, and none for an empty report of peers | Changing: 0.81 to 0.78, 0.81 to 0.75, 0.72 to 0.67 | 6%, and 1.3 of 21 context switches |
+| The stride and the action delay are read without parsing the roster's ID | Changing: 0.70 to 0.69, 0.76 to 0.75, 0.75 to 0.76 | Within the noise. The profile had predicted 2% |
+| Both | Steady: 0.37 to 0.35, 0.33 to 0.30, 0.31 to 0.30 | 5%, and 0.4 of 7.2 switches |
+
+These figures are below the 1.2 and 0.57 of 400 processes mainly because the cluster is smaller. On 1,000 processes the storm gained 1%, which is within its noise.
+
+A changing leaf now wakes six or seven times: for the slot's start, three copies of the decision, the certificate, often a separate verdict, and the action. Its two flushes wake the monitor thread four times.
+The C program above takes 0.39 ms for eight wake-ups. So what stands in the way is the number of wake-ups, and each remaining one buys a promise:
+
+| Option | Why not |
+|---|---|
+| Start a slot with its first datagram | It puts that work before the forwarding, delays the flags of a fence, and ends the measurement of the host's delay |
+| A raw write with a watchdog thread, instead of the monitor thread | A raw call blocks garbage collection, so a long stall of the disk would still stop the loop |
+| io_uring | ext4 passes each buffered write to a worker thread, which is two switches again. Not measured |
+| Fewer allocations | A leaf allocates 14 kB per slot, and no site has over 13% of that. Its page faults are 14% of the first minute's profile, but `GOGC=off` gained nothing above |
+
 ## What is left
 
 Fewer datagrams per site. After that: decoding an unchanged table of holds (4% in `national`), a faster X25519, and each slot's roles (1.5%).
