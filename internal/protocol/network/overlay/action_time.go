@@ -44,6 +44,12 @@ func (b *builder) deriveActionTime(ackEnd, spreadTime, tailTime, leaseTime time.
 	timing.ActionDeadline = min(ackEnd+leftTime/2, timing.ActionTime-spreadTime)
 }
 
+// GetLastRenewingProposal returns the last offset for round 1's proposal whose decision renews every lease in time.
+func (t *Timing) GetLastRenewingProposal() time.Duration {
+	leaseEnd := t.ActionTime - t.GetLeaseMargin() - t.Uncertainty
+	return leaseEnd - timeconst.SkewAllowance - t.VoteTime - t.lastArrival
+}
+
 // GetAdvance returns by how much ActionTime is shorter than ActionDelay.
 func (t *Timing) GetAdvance() time.Duration { return t.ActionDelay.GetStart() - t.ActionTime }
 

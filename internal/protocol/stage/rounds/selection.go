@@ -178,6 +178,7 @@ func (c *Coordinator) getOfferDeadline(slot model.Slot, state *coordinatorSlot, 
 
 // getRefusalOffset returns the offset before which no coordinator proposes a refusal after a setpoint in base, or 0.
 // That is Collect, or CollectLimit after a standing setpoint, because silence can be lateness, as on a starved host.
+// The wait must not end the leases.
 func (c *Coordinator) getRefusalOffset(slot model.Slot, offers *roundOffers, base *consensus.Predecessor) time.Duration {
 	timing, topology := c.schedule.GetTiming(), c.schedule.Topology
 	if base.Slot != c.decisions.GetPreviousInstance(slot) || !base.Value.Present || offers.content.HasSetpoint(&topology.Cluster) {
@@ -189,7 +190,8 @@ func (c *Coordinator) getRefusalOffset(slot model.Slot, offers *roundOffers, bas
 	// CollectLimit leaves round 1 the time for a typical value. This one also changes the bounds and the floor,
 	// so it can be twice as long as that of base.
 	sizeDelay := 2 * c.getVoteDelay(base.Value) * time.Duration(timing.ProposeFanOut) / time.Duration(topology.Quorums.Majority)
-	return max(timing.Collect, timing.CollectLimit-max(0, sizeDelay-timeconst.HostAllowance))
+	limit := min(timing.CollectLimit, timing.GetLastRenewingProposal())
+	return max(timing.Collect, limit-max(0, sizeDelay-timeconst.HostAllowance))
 }
 
 // getRolesAtCutOff returns the roles of slot under the newest roster that this controller had at the slot's start.

@@ -41,7 +41,11 @@ func TestRefusalAfterAStandingSetpointWaitsForLateOffersUntilTheLimit(t *testing
 	for group := range f.Schedule.GetRoles(slot).Heads {
 		f.HandleOffer(&wire.Offer{Slot: slot, Round: 1, Group: group})
 	}
-	limit := slot.GetStart() + f.Schedule.GetTiming().CollectLimit
+	timing := f.Schedule.GetTiming()
+	limit := slot.GetStart() + min(timing.CollectLimit, timing.GetLastRenewingProposal())
+	if limit <= slot.GetStart()+timing.Collect+timing.Hop {
+		t.Fatalf("limit=%v, expected over a hop after Collect=%v", limit-slot.GetStart(), timing.Collect)
+	}
 	if sent := f.takeProposals(limit - 1); len(sent.To) > 0 {
 		t.Fatalf("proposals=%+v, expected none before the limit", sent.Messages)
 	}

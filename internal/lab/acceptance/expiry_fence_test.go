@@ -9,7 +9,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
-func TestKnownIssueExpiryOfTheLastRequestFencesSites(t *testing.T) {
+func TestExpiryOfTheLastRequestFencesNoSite(t *testing.T) {
 	t.Parallel()
 	result := runSimulationWithEvents(t, parseScenario(t, `controllers: 21
 max_faults: 8
@@ -19,5 +19,5 @@ proposals: {pattern: emergency, per_slot: 5, slot_count: 2, hold_until_lowered: 
 simulator: {clock_offset_ms: 0, fsync_ms: 4}`), sim.Options{})
 	result.checkNoDisarming()
 	isFenced := slices.ContainsFunc(result.events, func(traced sim.TracedEvent) bool { return traced.Event.Kind == model.EventFenced })
-	testutil.ExpectFailure(t, "AV10", "a site is fenced without a fault", isFenced, true, false)
+	testutil.RequireEqual(t, "a site is fenced without a fault", isFenced, false)
 }
