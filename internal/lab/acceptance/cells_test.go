@@ -160,7 +160,7 @@ func TestEdgeSitesFindAnotherHub(t *testing.T) {
 	}{
 		"both hubs":                 {wiredEdge, 2, "", crashSlot + 6},
 		"both hubs, LTE":            {lteEdge, 2, "", crashSlot + 8},
-		"all that repairs ask":      {wiredEdge, 10, "", crashSlot + 40},
+		"ten candidates":            {wiredEdge, 10, "", crashSlot + 8},
 		"while the cell is cut off": {wiredEdge, 3, "action: isolate, duration_ms: 3000", crashSlot + 12 + 12},
 		"restart with empty disks":  {wiredEdge, 3, "action: kill, disk: empty, duration_ms: 3000", crashSlot + 12 + 16},
 	} {

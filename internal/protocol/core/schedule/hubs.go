@@ -6,11 +6,11 @@ import (
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
-// An edge site directs its requests to its hubs. Once they stay silent, it asks the further candidates of its cell in
-// their order. The edge sites of a cell thus meet at one core site, and the next roster makes that site their hub.
+// An edge site directs its requests to its hubs. Once they stay silent, it asks the next candidates of its cell in
+// their order, so that the cell's edge sites meet at one core site. After those, it asks any.
 
-// hubCycleLength is how many of a cell's candidates take turns in the repairs of one slot.
-const hubCycleLength = 8
+// orderedCandidateCount is how many of a cell's candidates are asked in order.
+const orderedCandidateCount = 5
 
 // IsEdge reports whether the controller is an edge site in the configuration in force.
 func (s *Schedule) IsEdge() bool { return s.Topology.IsEdge(s.ctx.ID) }
@@ -36,7 +36,7 @@ func (s *Schedule) ListHubCandidates() []model.NodeID {
 	active, standby := s.GetHubs(s.ctx.ID)
 	candidates := []model.NodeID{standby, active}
 	for id := range s.Topology.WalkHubCandidates(s.Topology.GetCellIndex(s.ctx.ID)) {
-		if len(candidates) == hubCycleLength {
+		if len(candidates) == orderedCandidateCount {
 			break
 		}
 		if !slices.Contains(candidates, id) && s.newest.Lists(id) {
@@ -46,27 +46,19 @@ func (s *Schedule) ListHubCandidates() []model.NodeID {
 	return candidates
 }
 
-// chooseHub is ChoosePeer for an edge site. In a stall its roster is outdated, and all its hubs can be down. Every
-// second request then goes to the next candidate of all, so that it reaches any core site that runs.
+// chooseHub is ChoosePeer for an edge site. In a stall its roster is outdated, and both hubs can be down.
 func (s *Schedule) chooseHub() model.NodeID {
+	if s.IsStalled() && s.ctx.Random.IntN(2) == 0 {
+		return s.ChooseCoreSite()
+	}
 	active, standby := s.GetHubs(s.ctx.ID)
-	if !s.IsStalled() {
-		s.hubSearchStep = 0
-		return []model.NodeID{active, standby}[s.ctx.Random.IntN(2)]
-	}
-	turn := s.hubSearchStep / 2
-	s.hubSearchStep++
-	if s.hubSearchStep%2 == 1 {
-		return []model.NodeID{active, standby}[turn%2]
-	}
-	rank := (turn + 1) % s.Topology.CountCoreSites()
-	for id := range s.Topology.WalkHubCandidates(s.Topology.GetCellIndex(s.ctx.ID)) {
-		if rank == 0 {
-			return id
-		}
-		rank--
-	}
-	panic("schedule: WalkHubCandidates has ended early, expected every core site")
+	return []model.NodeID{active, standby}[s.ctx.Random.IntN(2)]
+}
+
+// ChooseCoreSite returns a random core site on a good link, for an edge site whose hubs may all be down.
+func (s *Schedule) ChooseCoreSite() model.NodeID {
+	layout := s.GetLayout(s.ctx.Slot)
+	return layout.GetServer(s.ctx.Random.IntN(layout.GetServerCount()))
 }
 
 // ObserveDecisionSender takes the sender of each decision that arrives.

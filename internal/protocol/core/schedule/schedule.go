@@ -54,8 +54,6 @@ type Schedule struct {
 	// termTopology is nil, or belongs to the newest term, which begins with termFirstSlot.
 	termTopology  *overlay.Topology
 	termFirstSlot model.Slot
-	// hubSearchStep counts the results of chooseHub in the current stall.
-	hubSearchStep int
 	// activeHubSlot is the last slot in which a decision has come from the active hub.
 	activeHubSlot model.Slot
 }

@@ -44,14 +44,15 @@ func (b *Broadcast) listStandbyEdges(slot model.Slot, layout *overlay.Layout) (i
 }
 
 // chooseHubPeers returns the peers for an edge site's next attempt to get an item of slot. A core site would ask
-// peerCount. The first attempt asks the hubs. If the candidate that answered the last pull is neither, that one comes
+// peerCount. The first attempt asks the hubs. If the core site that answered the last pull is neither, that one comes
 // first.
 func (b *Broadcast) chooseHubPeers(slot model.Slot, item wire.Item, peerCount int) (peers []model.NodeID) {
 	const hubCount = 2
 	layout, askedCount := b.schedule.GetLayout(slot), len(b.slots.Get(slot).repairs[item].peers)
 	candidates, isRecent := b.schedule.ListHubCandidates(), b.ctx.Slot <= b.repairedSlot+b.schedule.GetStaleAge()
-	if rank := slices.Index(candidates, b.repairingPeer); rank >= hubCount && isRecent {
-		candidates = slices.Insert(slices.Delete(candidates, rank, rank+1), 0, b.repairingPeer)
+	if isRecent && !slices.Contains(candidates[:hubCount], b.repairingPeer) {
+		candidates = slices.DeleteFunc(candidates, func(id model.NodeID) bool { return id == b.repairingPeer })
+		candidates = slices.Insert(candidates, 0, b.repairingPeer)
 	}
 	peerCount = min(peerCount, peersPerAttempt)
 	// The active hub can have crashed, and on a long link a second attempt would not renew the lease.
@@ -59,17 +60,21 @@ func (b *Broadcast) chooseHubPeers(slot model.Slot, item wire.Item, peerCount in
 		layout.GetPosition(b.ctx.ID).IsSlow {
 		peerCount++
 	}
-	for step := range min(peerCount, len(candidates)) {
-		peers = append(peers, candidates[(askedCount+step)%len(candidates)])
+	for rank := askedCount; rank < askedCount+peerCount; rank++ {
+		if rank < len(candidates) {
+			peers = append(peers, candidates[rank])
+		} else {
+			peers = append(peers, b.schedule.ChooseCoreSite())
+		}
 	}
-	return peers
+	return slices.Compact(peers)
 }
 
 // searchHub subscribes an edge site in a stall to the decision of the current slot. A new hub cannot reach it behind
 // NAT, so it must get the roster that names that hub from any core site.
 func (b *Broadcast) searchHub() {
 	if b.schedule.IsEdge() && b.decisions.IsInstance(b.ctx.Slot) {
-		b.sendPull(b.schedule.ChooseIdlePeer(), b.ctx.Slot, wire.ItemDecision, true)
+		b.sendPull(b.schedule.ChooseCoreSite(), b.ctx.Slot, wire.ItemDecision, true)
 	}
 }
 
@@ -77,11 +82,17 @@ func (b *Broadcast) searchHub() {
 // core sites.
 func (b *Broadcast) addSubscriber(slot model.Slot, item wire.Item, id model.NodeID) {
 	state, topology := &b.slots.Get(slot).repairs[item], b.schedule.Topology
-	limit := maxSubscribers
-	if topology.IsEdge(id) {
+	limit, isEdge := maxSubscribers, topology.IsEdge(id)
+	if isEdge {
 		limit += max(2*topology.GetMaxCellSize(), b.schedule.GetLayout(slot).CountStandbyEdges(b.ctx.ID))
 	}
-	if len(state.subscribers) < limit && !slices.Contains(state.subscribers, id) {
+	// Edge sites must not displace a core site, which can be a relay.
+	for _, subscriber := range state.subscribers {
+		if topology.IsEdge(subscriber) == isEdge {
+			limit--
+		}
+	}
+	if limit > 0 && !slices.Contains(state.subscribers, id) {
 		state.subscribers = append(state.subscribers, id)
 	}
 }

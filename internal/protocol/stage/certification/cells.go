@@ -24,10 +24,11 @@ func (a *Acknowledger) getMaxEarlyAcks() int {
 	return maxEarlyAcks + 2*a.schedule.Topology.GetMaxCellSize()
 }
 
-// bypassAsEdge sends bypass to the first candidate of the cell that has sent the decision, and therefore runs.
+// bypassAsEdge sends bypass to a core site that has sent the decision, and therefore runs. The edge sites of a cell
+// prefer the same ones, so that few aggregators report.
 func (a *Acknowledger) bypassAsEdge(bypass *wire.Ack) {
 	senders := a.slots.Get(bypass.Anchor).senders
-	for _, id := range a.schedule.ListHubCandidates() {
+	for _, id := range slices.Concat(a.schedule.ListHubCandidates(), senders) {
 		if slices.Contains(senders, id) {
 			a.ctx.Send(id, a.schedule.GetClass(bypass.Anchor), bypass)
 			return
