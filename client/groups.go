@@ -14,6 +14,7 @@ import (
 
 // GroupLevel is the decided level of a load group.
 type GroupLevel struct {
+	ID        int    `json:"id"`
 	Name      string `json:"name"`
 	Kilowatts int64  `json:"level_kw"`
 }

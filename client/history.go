@@ -47,6 +47,9 @@ type SiteOutput struct {
 	Armed     bool  `json:"armed"`
 	Valid     bool  `json:"valid"`
 	IsShadow  bool  `json:"shadow,omitzero"`
+	// Levels completes Kilowatts, or KeptKilowatts unless the controller ran. If AreLevelsUnknown, the record lacks them.
+	Levels           []GroupLevel `json:"levels,omitempty"`
+	AreLevelsUnknown bool         `json:"levels_unknown,omitzero"`
 	// IsTimeUnverified is set if a clock that was never verified has dated this state, which can then belong to another time.
 	IsTimeUnverified bool `json:"time_unverified,omitzero"`
 	// Unless the controller ran, KeptKilowatts is the last output that its equipment saw, and KeptSlot its applied slot, or 0.

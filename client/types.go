@@ -81,7 +81,8 @@ type Slot struct {
 	ProposerName      string `json:"proposer_name,omitempty"`
 	// OutputKilowatts is the output that the slot leaves, also in shadow mode. It is nil for a slot that is never applied.
 	OutputKilowatts *int64 `json:"output_kw,omitzero"`
-	// Levels completes the output in a cluster with groups. It is nil if the controller has fetched the slot from a peer.
+	// Levels completes the output in a cluster with groups. It is nil in a History, and if the controller has
+	// fetched the slot from a peer.
 	Levels []GroupLevel `json:"levels,omitzero"`
 	// Round is 0 for a pending slot and for one that background recovery closed. It is 1 for a slot that the stride refused.
 	Round      int `json:"round"`

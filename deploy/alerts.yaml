@@ -72,7 +72,7 @@ groups:
       # A fenced site keeps its share shed. With a feeder table, the live controllers report its open feeders as stranded instead.
       - alert: GridpactLoadShed
         expr: >-
-          max by (job) (gridpact_output_watts
+          max by (job) ((gridpact_output_total_watts or gridpact_output_watts)
           unless (gridpact_live == 0 and on (job) (gridpact_feeders_shed_watts and gridpact_live == 1))) > 0
         labels: {severity: critical}
         annotations:
@@ -87,6 +87,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Absent sites may not shed {{ $value | humanize }}W of the output. No other site takes their shares."
+      - alert: GridpactGroupLoadMissing
+        expr: max by (job, group) (gridpact_group_missing_watts) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} may shed {{ $value | humanize }}W less than its level."
       - alert: GridpactShortfall
         expr: max by (job) (gridpact_shortfall_watts and gridpact_live == 1) > 0
         labels: {severity: critical}

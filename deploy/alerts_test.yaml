@@ -286,6 +286,23 @@ tests:
             exp_annotations: {summary: "Load is being shed: the output is 90MW."}
   - interval: 1m
     input_series:
+      - {series: 'gridpact_output_watts{job="gridpact",instance="a"}', values: 0x50}
+      - {series: 'gridpact_output_total_watts{job="gridpact",instance="a"}', values: 0x20 40000000x29}
+      - {series: 'gridpact_group_missing_watts{job="gridpact",instance="a",group="North"}', values: 0x20 10000000x29}
+    alert_rule_test:
+      - {alertname: GridpactGroupLoadMissing, eval_time: 20m}
+      - alertname: GridpactGroupLoadMissing
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact, group: North}
+            exp_annotations: {summary: "Group North may shed 10MW less than its level."}
+      - alertname: GridpactLoadShed
+        eval_time: 21m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: gridpact}
+            exp_annotations: {summary: "Load is being shed: the output is 40MW."}
+  - interval: 1m
+    input_series:
       - {series: 'gridpact_request_unserved_seconds{job="gridpact",instance="a"}', values: 0x19 2 30+60x29}
     alert_rule_test:
       - {alertname: GridpactRequestNotServed, eval_time: 20m}

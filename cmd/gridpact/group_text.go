@@ -94,3 +94,18 @@ func formatGroupTerms(entry *client.AuditEntry) string {
 	}
 	return escapeForTerminal(text.String())
 }
+
+// formatSiteLevels returns NAME=KW for each level of a running site, separated by ",". It accepts nil.
+func formatSiteLevels(output *client.SiteOutput) string {
+	switch {
+	case output == nil || output.State != client.RunStateRunning:
+		return ""
+	case output.AreLevelsUnknown:
+		return "unknown"
+	}
+	var parts []string
+	for _, level := range output.Levels {
+		parts = append(parts, level.Name+"="+formatInteger(level.Kilowatts))
+	}
+	return strings.Join(parts, ",")
+}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"reflect"
+	"slices"
 	"strconv"
 	"time"
 
@@ -14,7 +16,7 @@ import (
 )
 
 var (
-	outputSpanColumns = append([]string{"from", "until"}, siteOutputColumns...)
+	outputSpanColumns = slices.Concat([]string{"from", "until"}, siteOutputColumns, []string{"site_levels"})
 	summaryColumns    = []string{
 		"slot", "start_time", "state", "setpoint_kw", "proposer", "output_kw", "round", "first_decided_ms", "last_decided_ms", "last_site",
 		"late_sites", "down_sites", "problem",
@@ -69,7 +71,7 @@ func (f *siteFiles) writeHistory(history *client.History) {
 		f.slots.writeRow(f.formatter.formatSlot(&slot))
 	}
 	for _, span := range history.Outputs {
-		if span.SiteOutput == f.lastSpan.SiteOutput && span.From == f.lastSpan.Until {
+		if reflect.DeepEqual(span.SiteOutput, f.lastSpan.SiteOutput) && span.From == f.lastSpan.Until {
 			f.lastSpan.Until = span.Until
 		} else {
 			f.writeLastSpan()
@@ -81,7 +83,8 @@ func (f *siteFiles) writeHistory(history *client.History) {
 func (f *siteFiles) writeLastSpan() {
 	if span := &f.lastSpan; span.State != "" {
 		from, until := time.UnixMicro(span.From).UTC(), time.UnixMicro(span.Until).UTC()
-		f.outputs.writeRow(f.formatter.appendSiteOutput([]string{formatOptionalTime(&from), formatOptionalTime(&until)}, &span.SiteOutput))
+		cells := f.formatter.appendSiteOutput([]string{formatOptionalTime(&from), formatOptionalTime(&until)}, &span.SiteOutput)
+		f.outputs.writeRow(append(cells, f.formatter.formatText(formatSiteLevels(&span.SiteOutput))))
 	}
 }
 

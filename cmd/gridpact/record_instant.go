@@ -111,10 +111,14 @@ func describeSiteOutput(output *client.SiteOutput, instant time.Time) string {
 	} else if output.Armed {
 		flags = "invalid, armed"
 	}
-	if output.IsShadow {
-		return fmt.Sprintf("0 kW (shadow mode: %d kW), %s", output.Kilowatts, flags)
+	load := formatKilowatts(output.Kilowatts)
+	if levels := formatSiteLevels(output); levels != "" {
+		load += " grid-wide, and the levels " + escapeForTerminal(levels)
 	}
-	return fmt.Sprintf("%d kW, %s", output.Kilowatts, flags)
+	if output.IsShadow {
+		return fmt.Sprintf("0 kW (shadow mode: %s), %s", load, flags)
+	}
+	return load + ", " + flags
 }
 
 func describeSlotSummary(summary *record.SlotSummary) string {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/record"
 )
@@ -18,10 +19,14 @@ const maxPrintedRows = 40
 
 // formatText puts the conclusions last, where 1,000 rows do not scroll them away.
 func (r *rangeReport) formatText() string {
+	outputHeader := "FROM\tFOR\tOUTPUT_KW\tUNTAKEN_KW\tUNCONFIRMED_KW\tSTILL_SHED_KW\tPROPOSER"
+	if r.event.HasGroups() {
+		outputHeader += "\tGROUPS"
+	}
 	return formatTable("Sites", "SITE\tSHARE_KW\tTAKEN_KW\tHIGHEST_OUTPUT_KW\tSINCE\tSHED_MWH\tOFF_FOR\tREMARKS", r.listSiteRows()) +
 		r.formatFeederTable() +
 		formatTable("Requests", "TIME\tSITE\tSOURCE\tREQUEST\tRESULT", limitRows(r.listRequestRows())) +
-		formatTable("Output", "FROM\tFOR\tOUTPUT_KW\tUNTAKEN_KW\tUNCONFIRMED_KW\tSTILL_SHED_KW\tPROPOSER", limitRows(r.listOutputRows())) +
+		formatTable("Output", outputHeader, limitRows(r.listOutputRows())) +
 		formatTable("Late slots", "FIRST_SLOT\tFROM\tFOR\tCAUSE IN THE FIRST SLOT", limitRows(r.listLateSlotRows())) +
 		strings.Join(r.listConclusions(), "\n")
 }
@@ -88,16 +93,20 @@ func (r *rangeReport) listRequestRows() (rows []string) {
 	for index := range r.Requests {
 		request := &r.Requests[index]
 		rows = append(rows, joinCells(formatOptionalTime(&request.Time), formatSite(request.Site), request.Interface+":"+request.Source,
-			formatAuditAction(request.AuditEntry), describeEffect(request)))
+			formatAuditAction(request.AuditEntry), describeEffect(request, r.event.HasGroups())))
 	}
 	return rows
 }
 
-func describeEffect(request *record.Request) string {
+func describeEffect(request *record.Request, hasGroups bool) string {
+	label := "output"
+	if hasGroups && !request.IsForGroups() {
+		label = "grid-wide output"
+	}
 	switch {
 	case request.AppliedAt != nil:
 		delay := request.AppliedAt.Sub(request.Time).Round(time.Millisecond)
-		return fmt.Sprintf("applied at %s (after %v), output %d kW", request.AppliedAt.Format("15:04:05.000Z07:00"), delay, *request.OutputKilowatts)
+		return fmt.Sprintf("applied at %s (after %v), %s %d kW", request.AppliedAt.Format("15:04:05.000Z07:00"), delay, label, *request.OutputKilowatts)
 	case request.Outcome == client.AuditRefused || request.Outcome == client.AuditUnknown:
 		return fmt.Sprintf("%s: %s", request.Outcome, request.Error)
 	case request.IsLocal():
@@ -119,6 +128,9 @@ func (r *rangeReport) listOutputRows() (rows []string) {
 		rows = append(rows, joinCells(formatSlotStart(period.FirstSlot), formatSlotCount(period.SlotCount), cmp.Or(formatOptionalInteger(period.OutputKilowatts), "unknown"),
 			formatOptionalInteger(period.UntakenKilowatts), formatOptionalInteger(period.UnconfirmedKilowatts),
 			formatOptionalInteger(period.StrandedKilowatts), proposer))
+		if r.event.HasGroups() {
+			rows[len(rows)-1] += "\t" + joinCells(dashboard.DescribeLevels(period.Levels, formatKilowatts))
+		}
 	}
 	return rows
 }

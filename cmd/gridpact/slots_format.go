@@ -30,7 +30,7 @@ var (
 	slotRecordColumns = slices.Concat([]string{
 		"slot", "start_time", "state", "setpoint_kw", "proposer", "proposer_name", "round", "known_depth", "excluded",
 		"applied_at", "datagrams", "bytes", "calls", "rounds", "hops", "complete", "uncounted", "output_kw", "decided_at",
-	}, siteOutputColumns, []string{"missing_count"})
+	}, siteOutputColumns, []string{"missing_count", "site_levels"})
 )
 
 func formatInteger(value int64) string { return strconv.FormatInt(value, 10) }
@@ -94,7 +94,8 @@ func (f *slotFormatter) formatSlot(slot *client.Slot) []string {
 		}
 	}
 	cells = append(cells, strconv.FormatBool(counts.Complete), f.uncounted.formatList(counts.Uncounted), formatOptionalInteger(slot.OutputKilowatts), formatOptionalTime(slot.DecidedAt))
-	f.cells = append(f.appendSiteOutput(cells, slot.SiteOutput), formatOptionalInteger(slot.MissingCount))
+	f.cells = append(f.appendSiteOutput(cells, slot.SiteOutput), formatOptionalInteger(slot.MissingCount),
+		f.formatText(formatSiteLevels(slot.SiteOutput)))
 	return f.cells
 }
 

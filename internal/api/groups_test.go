@@ -90,6 +90,8 @@ func TestFiguresIncludeGroups(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "total and share", [2]int64{*status.Output.TotalKilowatts, *status.Output.ShareKilowatts}, [2]int64{26_000, 17_000})
 	testutil.RequireEqual(t, "balance", status.Balance.Deviation, client.Deviation{UnconfirmedKilowatts: 3000, StrandedKilowatts: 5000})
+	runPromtool(t, f.assertMetrics(nil, "output_total_watts 2.6e+07", "unconfirmed_watts 3e+06", `group_orders{state="started"} 3`,
+		`group_missing_watts{group="North"} 3e+06`, `group_stranded_watts{group="South"} 5e+06`), "check", "metrics")
 	result, err := f.client.ReleaseHolds(t.Context())
 	testutil.RequireNoError(t, err)
 	testutil.RequireEqual(t, "groups that remain ordered", result.Groups, list.Groups)

@@ -54,6 +54,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if !status.Shedding.IsUnknown && status.Feeders.FeederCount == 0 {
 		sink.addBalance(computeBalance(configuration, &status, status.Output.Kilowatts))
 	}
+	sink.addGroups(buildGroupList(configuration, &status))
 	sink.addFeederTotals(&status.Feeders, status.Slot)
 	sink.addUnservedRequest(c.events.requests.findUnservedRequest(&status), status.Slot)
 	sink.addLink(status.Link)

@@ -58,7 +58,8 @@ func (s metricSink) addOutput(configuration *backend.Configuration, status model
 	if output.Slot == 0 {
 		return
 	}
-	s.addPower("output_watts", "Output that equipment sees.", output.SetpointKilowatts)
+	s.addPower("output_watts", "Grid-wide output that equipment sees.", output.SetpointKilowatts)
+	s.addPower("output_total_watts", "The same plus the levels of the load groups.", output.TotalKilowatts)
 	s.addPower("output_share_watts", "This site's share of the output that equipment sees.", output.ShareKilowatts)
 	s.addPower("output_intended_watts", "Output without the effect of shadow mode.", output.IntendedKilowatts)
 	s.addPower("output_intended_share_watts", "This site's share without the effect of shadow mode.", output.IntendedShareKilowatts)

@@ -108,12 +108,12 @@ func parseCommands(objects []byte) (commands []command, err error) {
 }
 
 // decodeOperation takes the site's feeders. After an error, the operation has at most its control.
-func (c command) decodeOperation(list backend.FeederList) (fieldbus.Operation, error) {
+func (c command) decodeOperation(station *fieldbus.Station, list backend.FeederList) (fieldbus.Operation, error) {
 	isAnalogOutput := c.group == groupAnalogCommand
 	for target := range fieldbus.TargetCount {
 		layout := target.GetLayout()
 		id := fieldbus.ControlID{Target: target, Index: c.index - layout.DNP3Index}
-		if !hasOutput(layout.Type, isAnalogOutput) || !fieldbus.HasControl(list, id) {
+		if !hasOutput(layout.Type, isAnalogOutput) || !station.HasControl(list, id) {
 			continue
 		}
 		if isAnalogOutput {

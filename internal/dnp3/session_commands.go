@@ -107,7 +107,7 @@ func (s *session) decodeCommands(ctx context.Context, objects []byte) (decoded [
 	commands, err := parseCommands(objects)
 	list, _ := s.station.ListFeeders(ctx) // An error means that the controller is stopping, which ends the connection.
 	for _, parsed := range commands {
-		operation, err := parsed.decodeOperation(list)
+		operation, err := parsed.decodeOperation(s.station, list)
 		decoded = append(decoded, decodedCommand{parsed, operation, err})
 	}
 	return decoded, err

@@ -21,6 +21,7 @@ const (
 	TargetFeederInhibit
 	TargetFeederLoad
 	TargetFeederPosition
+	TargetGroupRaise
 	TargetCount
 )
 
@@ -70,12 +71,13 @@ var targetLayouts = [TargetCount]TargetLayout{
 	TargetFeederInhibit:  {ControlSwitch, model.MaxFeedersPerSite, 5000, 2000, roleOperator, "inhibit"},
 	TargetFeederLoad:     {ControlMeasurement, model.MaxFeedersPerSite, 6000, 1000, roleGateway, "load"},
 	TargetFeederPosition: {ControlPosition, model.MaxFeedersPerSite, 7000, 3000, roleGateway, "position"},
+	TargetGroupRaise:     {ControlSetpoint, model.MaxGroupID + 1, 11000, 4000, roleSource, "raise"},
 }
 
 // GetLayout returns the target's row of the table.
 func (t Target) GetLayout() TargetLayout { return targetLayouts[t] }
 
-// ControlID identifies a point that masters write. For a target of feeders, Index is the feeder's point.
+// ControlID identifies a point that masters write. For a target of feeders, Index is the feeder's point, and for a raise the group's ID.
 type ControlID struct {
 	Target Target
 	Index  int
@@ -85,6 +87,9 @@ func (c ControlID) String() string {
 	layout := c.Target.GetLayout()
 	if layout.Size == 1 {
 		return layout.name
+	}
+	if c.Target == TargetGroupRaise {
+		return fmt.Sprintf("%s of group %d", layout.name, c.Index)
 	}
 	return fmt.Sprintf("%s of point %d", layout.name, c.Index)
 }
@@ -114,6 +119,10 @@ func (s State) ListControls() []Control {
 	if len(s.Feeders) > 0 {
 		addControl(TargetSiteInhibit, 0, float64(newFlag(s.IsSiteInhibited, 0).Number), true)
 	}
+	for index := range s.Groups {
+		id := s.Groups[index].ID
+		addControl(TargetGroupRaise, uint8(id), float64(s.getLevelKilowatts(id)), s.HasOutput)
+	}
 	for _, feeder := range s.Feeders {
 		reading := feeder.Reading
 		addControl(TargetFeederInhibit, feeder.Point, float64(newFlag(feeder.IsInhibited, 0).Number), true)
@@ -129,8 +138,10 @@ func (s State) ListControls() []Control {
 }
 
 // HasControl reports whether id exists at a site with the feeders of list. It accepts any Index.
-func HasControl(list backend.FeederList, id ControlID) bool {
+func (s *Station) HasControl(list backend.FeederList, id ControlID) bool {
 	switch id.Target {
+	case TargetGroupRaise:
+		return id.Index >= 1 && id.Index <= model.MaxGroupID && s.controller.GetConfiguration().Cluster.GetGroup(model.GroupID(id.Index)) != nil
 	case TargetSiteInhibit:
 		return id.Index == 0 && len(list.Feeders) > 0
 	case TargetFeederInhibit, TargetFeederLoad, TargetFeederPosition:

@@ -14,7 +14,7 @@ var commandKinds = map[Target]model.CommandKind{
 	TargetReleaseAbsent: model.CommandReleaseAbsent,
 }
 
-// getCommand returns false for a proposal, an inhibit or a reading.
+// getCommand returns false for a proposal, a raise, an inhibit or a reading.
 func (o Operation) getCommand() (command model.Command, isCommand bool) {
 	kind, isCommand := commandKinds[o.Target]
 	return model.Command{Kind: kind, Kilowatts: o.Kilowatts}, isCommand
@@ -26,6 +26,8 @@ func (s *Station) CheckOperation(master *inbound.Conn, operation Operation) erro
 	switch role := operation.Target.GetLayout().role; {
 	case isCommand:
 		return s.checkCommand(master, command)
+	case operation.Target == TargetGroupRaise:
+		return s.checkRaise(master, operation)
 	case role == roleOperator:
 		return s.checkOperator(master)
 	case role == roleGateway:
@@ -56,6 +58,8 @@ func (s *Station) StartOperation(
 	switch {
 	case isCommand:
 		return s.startCommand(ctx, write, command)
+	case operation.Target == TargetGroupRaise:
+		return s.startRaise(ctx, write, operation)
 	case operation.IsReading():
 		return backend.NewConfirmation(nil), s.RecordReadings(ctx, write, operation.Index, operation.Reading)
 	case operation.Target == TargetProposal:

@@ -15,6 +15,7 @@ type Block uint8
 // "has output" never rise while the master has an older value.
 const (
 	BlockLoads Block = iota
+	BlockGroupLevels
 	BlockFlags
 	BlockFeederCommands
 	BlockFeederInhibits
@@ -54,6 +55,7 @@ type BlockLayout struct {
 // A block that has a row here, and its values in State.ListPoints, is served by IEC 104 and DNP3 with its events.
 var blockLayouts = [BlockCount]BlockLayout{
 	BlockLoads:          {PointLoad, pageSize, 1000, 0, 1},
+	BlockGroupLevels:    {PointLoad, model.MaxGroupID + 1, 10000, 4000, 1},
 	BlockFlags:          {PointFlag, pageSize, 1100, 0, 1},
 	BlockFeederCommands: {PointCommand, model.MaxFeedersPerSite, 3000, 1000, 2},
 	BlockFeederInhibits: {PointFlag, model.MaxFeedersPerSite, 4000, 2000, 3},
@@ -63,7 +65,7 @@ var blockLayouts = [BlockCount]BlockLayout{
 // GetLayout returns the block's row of the table.
 func (b Block) GetLayout() BlockLayout { return blockLayouts[b] }
 
-// PointID identifies a monitored point. In a block of feeders, Index is the feeder's point.
+// PointID identifies a monitored point. In a block of feeders, Index is the feeder's point, and in that of groups the ID.
 type PointID struct {
 	Block Block
 	Index int
@@ -193,6 +195,15 @@ func (s State) ListPoints() Pages {
 	}
 	addValue := func(block Block, index int, value Value) {
 		pages.addPoint(Point{PointID: PointID{block, index}, Value: value})
+	}
+	// A level does not follow the flag "valid", each change of which would otherwise cause 250 events.
+	levelQuality := clusterQuality
+	if !s.HasOutput {
+		levelQuality |= QualityInvalid | QualityMissing
+	}
+	for index := range s.Groups {
+		id := s.Groups[index].ID
+		addValue(BlockGroupLevels, int(id), Value{s.getLevelKilowatts(id), levelQuality})
 	}
 	for index, flag := range []Value{
 		newFlag(s.Valid, 0), newFlag(s.Armed, 0), newFlag(s.Live, 0),

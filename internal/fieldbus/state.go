@@ -29,6 +29,8 @@ type State struct {
 	ProposalKilowatts, OrderKilowatts uint32
 	HasProposal                       bool
 	backend.FeederList
+	// Groups is immutable, and ascending by ID.
+	Groups []model.Group
 }
 
 // ReadState is ReadControllerState with the values that the station has observed.
@@ -60,9 +62,9 @@ func ReadControllerState(ctx context.Context, controller backend.Backend) (State
 		HasOutput: output.Slot != 0, ClockVerified: status.ClockVerified,
 		SheddableKilowatts:   uint32(backend.SumSheddableLoad(cluster, id)),
 		ProposalCapKilowatts: cluster.GetProposalCap(id), IsBlocked: slices.Contains(status.Shedding.Blocked, id),
-		HasHold: len(status.Shedding.Holds) > 0, HasOrder: status.Shedding.HasOrder, IsRestoring: status.Shedding.IsRestoring,
+		HasHold: len(status.Shedding.Holds) > 0, HasOrder: status.Shedding.HasOrder || output.Levels != "", IsRestoring: status.Shedding.IsRestoring,
 		HasBound: len(status.Shedding.Bounds) > 0, FeederList: feeders,
-		OrderKilowatts: status.Shedding.Order.Kilowatts,
+		OrderKilowatts: status.Shedding.Order.Kilowatts, Groups: cluster.Policy.Groups,
 	}, nil
 }
 

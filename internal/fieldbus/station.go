@@ -223,7 +223,8 @@ func (s *Station) SetProposal(ctx context.Context, write inbound.Write, kilowatt
 
 // NeedsProofOfOrder reports whether the master or its source has written on another connection while this one was open.
 func (s *Station) NeedsProofOfOrder(connection *inbound.Conn) bool {
-	return s.writeGuard.NeedsProof(s.getOrderKey(connection), connection) || s.writeGuard.NeedsProof(getReadingOrderKey(connection), connection)
+	keys := []string{s.getOrderKey(connection), getReadingOrderKey(connection), getRaiseOrderKey(connection)}
+	return slices.ContainsFunc(keys, func(key string) bool { return s.writeGuard.NeedsProof(key, connection) })
 }
 
 // GetLastProposal returns the last value that was accepted from any master, or nil.

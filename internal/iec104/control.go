@@ -32,7 +32,7 @@ func (s *session) findControl(ctx context.Context, request *asdu.ASDU) (fieldbus
 	for target := range fieldbus.TargetCount {
 		layout := target.GetLayout()
 		id := fieldbus.ControlID{Target: target, Index: int(request.First().Address()) - layout.IEC104Address}
-		if slices.Contains(typeIDsByControlType[layout.Type], request.Type) && fieldbus.HasControl(list, id) {
+		if slices.Contains(typeIDsByControlType[layout.Type], request.Type) && s.station.HasControl(list, id) {
 			return id, 0
 		}
 	}

@@ -149,7 +149,7 @@ func (m *registerMap) writeInhibits(
 			id = fieldbus.ControlID{Target: fieldbus.TargetSiteInhibit}
 		}
 		switch operation, err := fieldbus.NewOperation(id, float64(binary.BigEndian.Uint16(values[2*offset:]))); {
-		case !fieldbus.HasControl(list, id):
+		case !m.station.HasControl(list, id):
 		case err != nil:
 			return m.refuseWrite(request, exceptionIllegalValue, err)
 		case operation.IsOn:

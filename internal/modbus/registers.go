@@ -65,6 +65,9 @@ func deferResponse(response []byte) deferredResponse { return func() []byte { re
 
 // handleRequest runs a request PDU that is not empty. Input registers are read only when their response is due, so that it is current.
 func (m *registerMap) handleRequest(ctx context.Context, request []byte) deferredResponse {
+	if response := m.handleGroupRequest(ctx, request); response != nil {
+		return response
+	}
 	if response := m.handleFeederRequest(ctx, request); response != nil {
 		return response
 	}

@@ -17,6 +17,9 @@ const outputPollInterval = 20 * time.Millisecond
 
 // ExecuteCommand implements backend.Backend. It waits for the decision even after ctx has ended, to record the outcome.
 func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot model.Slot, err error) {
+	if coveringSlot := n.findRaiseInForce(ctx, &command); coveringSlot != 0 {
+		return coveringSlot, nil
+	}
 	// The other commands must work while the cluster is disarmed, to end what it would otherwise apply later.
 	isOrder, isTest := command.Kind == model.CommandOrder, command.Kind == model.CommandTest
 	// Only a controller that reports the wait can resume, and that need not be a command site.
@@ -54,7 +57,11 @@ func (n *Node) ExecuteCommand(ctx context.Context, command model.Command) (slot 
 	if decidedSlot := slot; err == nil && isTest {
 		orderError = n.waitForTestMark(ctx, decidedSlot)
 	} else if err == nil && command.Kind.IsForGroups() {
-		audited.DecidedSlot, orderError = decidedSlot, n.waitForLevels(ctx, decidedSlot, shedsGroupsNow)
+		audited.DecidedSlot = decidedSlot
+		// A master's raise is confirmed by its decision, like its proposal, so that the same response timeout suffices.
+		if command.Source.Interface == model.InterfaceHTTP {
+			orderError = n.waitForLevels(ctx, decidedSlot, shedsGroupsNow)
+		}
 	} else if err == nil && command.Kind != model.CommandResume {
 		if isOrder {
 			orderWait.Go(func() { orderError = n.waitForOrder(ctx, command.Kilowatts, decidedSlot) })

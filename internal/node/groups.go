@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
@@ -19,6 +20,32 @@ func (n *Node) shedsGroupsNow(command *model.Command) bool {
 	default:
 		return false
 	}
+}
+
+// findRaiseInForce returns the slot of the output if command is a permitted raise that would change nothing, and
+// else 0. Relays repeat their writes, each of which would otherwise cost an offer and two audit entries.
+func (n *Node) findRaiseInForce(ctx context.Context, command *model.Command) model.Slot {
+	if command.Kind != model.CommandGroupRaise {
+		return 0
+	}
+	status, err := n.GetStatus(ctx)
+	if err != nil || !status.Output.Armed || slices.Contains(status.Shedding.Blocked, status.ID) {
+		return 0
+	}
+	configuration, amount := n.GetConfiguration(), command.Group.Amount
+	for id := range command.Group.Groups.ListIDs() {
+		if configuration.CheckRaise(id, amount) != nil {
+			return 0
+		}
+		kilowatts := amount.ConvertToKilowatts(configuration.Cluster.SumGroupLoad(configuration.Cluster.GetGroup(id)))
+		isCovered := slices.ContainsFunc(status.GroupOrders, func(order model.GroupOrder) bool {
+			return order.Group == id && order.HasStarted() && order.EndSlot == 0 && order.Amount.Value >= kilowatts
+		})
+		if kilowatts > 0 && (!isCovered || !status.Output.Valid || status.Output.Levels.GetKilowatts(id) < kilowatts) {
+			return 0
+		}
+	}
+	return status.Output.Slot
 }
 
 // waitForLevels waits until the controller shows the levels of slot, which has decided a command for groups.
@@ -50,12 +77,12 @@ func (n *Node) newLevelAuditor() func(*model.Event) {
 		var changed []client.GroupLevel
 		for id := range logged.ListLevels() {
 			if levels.GetKilowatts(id) == 0 {
-				changed = append(changed, client.GroupLevel{Name: backend.GetGroupName(loggedCluster, id)})
+				changed = append(changed, backend.NewGroupLevel(loggedCluster, id, 0))
 			}
 		}
 		for id, kilowatts := range levels.ListLevels() {
 			if logged.GetKilowatts(id) != kilowatts {
-				changed = append(changed, client.GroupLevel{Name: backend.GetGroupName(cluster, id), Kilowatts: int64(kilowatts)})
+				changed = append(changed, backend.NewGroupLevel(cluster, id, kilowatts))
 			}
 		}
 		logged, loggedCluster = levels, cluster

@@ -16,10 +16,10 @@ type Event struct {
 	// Summaries has an element for each slot from FirstSlot.
 	Summaries []SlotSummary
 
-	epochs      Epochs
-	outputs     []slotOutputs
-	sites       map[int]*SiteResult
-	shareTables map[*model.Cluster]shares.Table
+	epochs  Epochs
+	outputs []slotOutputs
+	sites   map[int]*SiteResult
+	shares  shares.Cache
 	// orders holds the decided orders that SetEffects has taken.
 	orders []Request
 }
@@ -54,7 +54,9 @@ type SiteResult struct {
 	recordedRanges slotRanges
 	// crashedRanges holds the slots after a process's last stored entry. It may have run on with a failed disk, which only the marks show.
 	crashedRanges slotRanges
-	keptRuns      []keptRun
+	// keptRuns holds the slots in which the site was not armed. shownRuns holds those in which it showed an output of a
+	// cluster with groups.
+	keptRuns, shownRuns keptRuns
 }
 
 // slotRanges holds the ascending bounds of half-open ranges of slots.
@@ -79,7 +81,7 @@ func NewEvent(epochs Epochs, first, last int64) *Event {
 	slotCount := last - first + 1
 	return &Event{
 		FirstSlot: first, Summaries: make([]SlotSummary, slotCount), epochs: epochs, outputs: make([]slotOutputs, slotCount),
-		sites: map[int]*SiteResult{}, shareTables: map[*model.Cluster]shares.Table{},
+		sites: map[int]*SiteResult{},
 	}
 }
 
@@ -102,7 +104,7 @@ func (e *Event) AddHistory(history *client.History) {
 		e.outputs[slot.Slot-e.FirstSlot].addMarks(&slot)
 		e.addEnergy(site, &slot)
 		if site.addSlot(&slot) {
-			e.addSiteOutput(site.ID, &slot)
+			e.addSiteOutput(site, &slot)
 		}
 	}
 	for _, span := range history.Outputs {
@@ -110,15 +112,15 @@ func (e *Event) AddHistory(history *client.History) {
 		if offset := span.AppliedSlot - e.FirstSlot; span.Armed && offset >= 0 && offset < int64(len(e.outputs)) {
 			e.outputs[offset].addApplication(span.From, span.Kilowatts)
 		}
-		if span.AppliedSlot != 0 && !span.IsTimeUnverified {
-			site.addShownOutput(e.epochs.getCluster(span.AppliedSlot), getEquipmentKilowatts(&span.SiteOutput), span.From)
+		if span.AppliedSlot != 0 && !span.IsTimeUnverified && !span.AreLevelsUnknown {
+			e.addShownOutput(site, getFollowedOutput(&span.SiteOutput), span.From)
 		}
 	}
 }
 
-// addShownOutput takes an output that the site showed under cluster from the Unix time fromMicroseconds.
-func (s *SiteResult) addShownOutput(cluster *model.Cluster, kilowatts, fromMicroseconds int64) {
-	share := getShare(cluster, s.ID, kilowatts)
+// addShownOutput takes an output that the site s showed from the Unix time fromMicroseconds.
+func (e *Event) addShownOutput(s *SiteResult, output keptOutput, fromMicroseconds int64) {
+	share, kilowatts := e.getShare(s.ID, output), e.sumOutput(output)
 	shareOrder, outputOrder := compareOptional(share, s.TakenKilowatts), compareOptional(&kilowatts, s.OutputKilowatts)
 	if cmp.Or(shareOrder, outputOrder) > 0 {
 		s.TakenKilowatts, s.AppliedAt = share, new(time.UnixMicro(fromMicroseconds).UTC())
@@ -148,11 +150,12 @@ func getLoad(cluster *model.Cluster, id int) int64 {
 }
 
 // getShare returns nil if the site has no share.
-func getShare(cluster *model.Cluster, id int, outputKilowatts int64) *int64 {
-	if share, hasShare := shares.GetShare(cluster, model.NodeID(id), uint32(outputKilowatts)); hasShare {
-		return new(int64(share))
+func (e *Event) getShare(id int, output keptOutput) *int64 {
+	cluster := e.epochs.getCluster(output.appliedSlot)
+	if id >= len(cluster.Policy.SheddableKilowatts) || e.shares.GetTable(cluster).GetTotalLoad() == 0 {
+		return nil
 	}
-	return nil
+	return new(e.getSiteKilowatts(id, output))
 }
 
 // getEquipmentKilowatts returns 0 for a site that did not run.
@@ -171,7 +174,7 @@ func MayHaveRun(output *client.SiteOutput, instant time.Time) bool {
 // addSlot reports whether the record shows how much the site took. Equipment keeps its load while its controller has no output.
 func (s *SiteResult) addSlot(slot *client.Slot) bool {
 	switch output := findVerifiedOutput(slot); {
-	case output == nil:
+	case output == nil || output.AreLevelsUnknown:
 		return false
 	case output.State != client.RunStateRunning:
 		s.StoppedSlots++
@@ -183,7 +186,7 @@ func (s *SiteResult) addSlot(slot *client.Slot) bool {
 	s.UnknownSlots--
 	s.knownRanges.addSlot(slot.Slot)
 	if output := slot.SiteOutput; output.AppliedSlot != 0 && !output.Armed || output.KeptSlot != 0 {
-		s.addKeptSlot(slot.Slot, output)
+		s.keptRuns.addSlot(slot.Slot, output)
 	}
 	switch output := slot.SiteOutput; {
 	case output.State == client.RunStateCrashed:
@@ -232,10 +235,16 @@ func (s *SiteResult) hasRecord(slot int64) bool {
 
 // ListSites returns the sites in ascending order.
 func (e *Event) ListSites() []SiteResult {
-	highestOutputs, countedOutSlots := map[*model.Cluster]int64{}, map[int]int64{}
+	type shareCondition struct {
+		cluster *model.Cluster
+		levels  model.GroupLevels
+	}
+	highestOutputs, countedOutSlots := map[shareCondition]keptOutput{}, map[int]int64{}
 	for offset, countedOut := range e.iterateCountedOut() {
-		if cluster := e.getOutputCluster(offset); e.isOutputKnown(offset) {
-			highestOutputs[cluster] = max(highestOutputs[cluster], e.outputs[offset].kilowatts)
+		output := e.outputs[offset].keptOutput
+		condition := shareCondition{e.getOutputCluster(offset), output.groupLevels}
+		if e.isOutputKnown(offset) && output.kilowatts >= highestOutputs[condition].kilowatts {
+			highestOutputs[condition] = output
 		}
 		for _, id := range countedOut {
 			countedOutSlots[id]++
@@ -251,8 +260,8 @@ func (e *Event) ListSites() []SiteResult {
 	for id, site := range e.sites {
 		result := *site
 		result.SiteEnergy = site.energy.convertToEnergy()
-		for cluster, kilowatts := range highestOutputs {
-			if share := getShare(cluster, id, kilowatts); compareOptional(share, result.ShareKilowatts) > 0 {
+		for _, output := range highestOutputs {
+			if share := e.getShare(id, output); compareOptional(share, result.ShareKilowatts) > 0 {
 				result.ShareKilowatts = share
 			}
 		}

@@ -31,7 +31,7 @@ type energySums struct {
 
 func (e *Event) addEnergy(site *SiteResult, slot *client.Slot) {
 	output := findVerifiedOutput(slot)
-	if output == nil {
+	if output == nil || output.AreLevelsUnknown {
 		return
 	}
 	followed, sums := getFollowedOutput(output), &site.energy.kept
@@ -41,14 +41,14 @@ func (e *Event) addEnergy(site *SiteResult, slot *client.Slot) {
 	if output.State == client.RunStateRunning {
 		sums = &site.energy.shown
 	}
-	table := e.getShareTable(e.epochs.getCluster(followed.appliedSlot))
-	kilowatts := table.GetSiteKilowatts(model.NodeID(site.ID), uint32(followed.kilowatts))
+	table := e.shares.GetTable(e.epochs.getCluster(followed.appliedSlot))
+	kilowatts := e.getSiteKilowatts(site.ID, followed)
 	if kilowatts > 0 {
 		sums.offSlots++
 	}
 	if table.GetTotalLoad() > 0 {
 		site.energy.hasShare = true
-		sums.kilowattSlots += int64(kilowatts)
+		sums.kilowattSlots += kilowatts
 	}
 }
 

@@ -13,9 +13,16 @@ import (
 // This file accounts for the load that equipment keeps shed while its controller is down, cut off or in maintenance.
 
 // keptOutput is the last output that a site's equipment saw. The configuration of appliedSlot gives its share.
-type keptOutput struct{ appliedSlot, kilowatts int64 }
+type keptOutput struct {
+	appliedSlot, kilowatts int64
+	groupLevels            model.GroupLevels
+}
 
-// keptRun is a range of slots, from first to before end, in which a site was not armed and had one output.
+func (o keptOutput) getOutput() model.Output {
+	return model.Output{Kilowatts: uint32(o.kilowatts), Levels: o.groupLevels}
+}
+
+// keptRun is a range of slots, from first to before end, in which a site had one output.
 type keptRun struct {
 	first, end int64
 	keptOutput
@@ -24,31 +31,38 @@ type keptRun struct {
 
 // getFollowedOutput returns what a running controller shows, or else what it showed last.
 func getFollowedOutput(output *client.SiteOutput) keptOutput {
-	if output.State == client.RunStateRunning {
-		return keptOutput{output.AppliedSlot, getEquipmentKilowatts(output)}
+	switch {
+	case output.State != client.RunStateRunning:
+		return keptOutput{output.KeptSlot, output.KeptKilowatts, encodeLevels(output)}
+	case output.IsShadow:
+		return keptOutput{appliedSlot: output.AppliedSlot}
+	default:
+		return keptOutput{output.AppliedSlot, output.Kilowatts, encodeLevels(output)}
 	}
-	return keptOutput{output.KeptSlot, output.KeptKilowatts}
 }
 
-// addKeptSlot requires a slot after all earlier ones.
-func (s *SiteResult) addKeptSlot(slot int64, output *client.SiteOutput) {
+// keptRuns is ascending.
+type keptRuns []keptRun
+
+// addSlot requires a slot after all earlier ones.
+func (r *keptRuns) addSlot(slot int64, output *client.SiteOutput) {
 	run := keptRun{slot, slot + 1, getFollowedOutput(output), output.State}
-	if count := len(s.keptRuns); count > 0 {
-		if last := &s.keptRuns[count-1]; last.end == slot && last.keptOutput == run.keptOutput && last.state == run.state {
+	if count := len(*r); count > 0 {
+		if last := &(*r)[count-1]; last.end == slot && last.keptOutput == run.keptOutput && last.state == run.state {
 			last.end++
 			return
 		}
 	}
-	s.keptRuns = append(s.keptRuns, run)
+	*r = append(*r, run)
 }
 
-// findKeptRun returns nil if no run contains slot.
-func (s *SiteResult) findKeptRun(slot int64) *keptRun {
-	index, _ := slices.BinarySearchFunc(s.keptRuns, slot+1, func(run keptRun, end int64) int { return cmp.Compare(run.end, end) })
-	if index == len(s.keptRuns) || s.keptRuns[index].first > slot {
+// findRun returns nil if no run contains slot.
+func (r keptRuns) findRun(slot int64) *keptRun {
+	index, _ := slices.BinarySearchFunc(r, slot+1, func(run keptRun, end int64) int { return cmp.Compare(run.end, end) })
+	if index == len(r) || r[index].first > slot {
 		return nil
 	}
-	return &s.keptRuns[index]
+	return &r[index]
 }
 
 // keptLoad is the load that sites keep shed in one slot.
@@ -102,8 +116,8 @@ func (s *keptLoadScan) getKeptLoad(offset int, absent []int) keptLoad {
 		return keptLoad{}
 	}
 	outputs, slot := &s.event.outputs[offset], s.event.FirstSlot+int64(offset)
-	kilowatts := shares.GetEquipmentKilowatts(s.event.getOutputCluster(offset), uint32(outputs.kilowatts))
-	current := keptOutput{outputs.appliedSlot, int64(kilowatts)}
+	shown := shares.GetEquipmentOutput(s.event.getOutputCluster(offset), outputs.getOutput())
+	current := keptOutput{outputs.appliedSlot, int64(shown.Kilowatts), shown.Levels}
 	haveSitesChanged := s.departures == nil || offset != s.offset+1 || s.isRangeBound[slot] || !slices.Equal(absent, s.absent)
 	if haveSitesChanged {
 		s.updateSites(slot, absent, current)
@@ -124,7 +138,7 @@ func (s *keptLoadScan) updateSites(slot int64, absent []int, current keptOutput)
 	for id, site := range s.event.sites {
 		_, isAbsent := departures[id]
 		// A site that reads as crashed, and that the marks include, has run on with a failed disk.
-		if run := site.findKeptRun(slot); run != nil && (isAbsent || run.state != client.RunStateCrashed) {
+		if run := site.keptRuns.findRun(slot); run != nil && (isAbsent || run.state != client.RunStateCrashed) {
 			sites[id] = keptSite{id, run.keptOutput, run.state == client.RunStateRunning}
 		} else if site.hasRecord(slot) {
 			delete(sites, id)
@@ -146,19 +160,14 @@ func (s *keptLoadScan) computeKeptLoad(current keptOutput) keptLoad {
 	return load
 }
 
-func (e *Event) getShareTable(cluster *model.Cluster) shares.Table {
-	if _, found := e.shareTables[cluster]; !found {
-		e.shareTables[cluster] = shares.NewTable(cluster)
-	}
-	return e.shareTables[cluster]
-}
-
 func (e *Event) getSiteKilowatts(id int, output keptOutput) int64 {
-	table := e.getShareTable(e.epochs.getCluster(output.appliedSlot))
-	return int64(table.GetSiteKilowatts(model.NodeID(id), uint32(output.kilowatts)))
+	return int64(e.shares.GetSiteKilowatts(e.epochs.getCluster(output.appliedSlot), model.NodeID(id), output.getOutput()))
 }
 
 func (e *Event) getExactShare(id int, output keptOutput) float64 {
+	if output.groupLevels != "" {
+		return float64(e.getSiteKilowatts(id, output))
+	}
 	cluster := e.epochs.getCluster(output.appliedSlot)
 	return e.scaleOutput(outputLevel{cluster, output.kilowatts, getLoad(cluster, id)})
 }

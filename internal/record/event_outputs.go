@@ -9,14 +9,17 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 )
 
 // slotOutputs combines what the sites output at the midpoint of one slot, and when they applied that slot.
 type slotOutputs struct {
-	// kilowatts is the cluster's output, if isOutputKnown: that of a valid site, or else of the site with the newest appliedSlot.
-	kilowatts, appliedSlot int64
-	isValid                bool
+	// keptOutput is the cluster's output, if isOutputKnown: that of a valid site, or else of the site with the newest appliedSlot.
+	keptOutput
+	// hasGroupLevels is set if any site showed a level.
+	hasGroupLevels bool
+	isValid        bool
 	// outputCount counts the sites that showed an output.
 	outputCount int
 	// levels sums the sheddable load of the sites with a record, by the output that their equipment saw.
@@ -41,6 +44,8 @@ type OutputPeriod struct {
 	SlotCount int64     `json:"slot_count"`
 	StartTime time.Time `json:"start_time"`
 	OutputBalance
+	// Levels has the groups whose levels are part of OutputKilowatts.
+	Levels []client.GroupLevel `json:"levels,omitempty"`
 	// Proposer is the site whose proposal set the output, or nil. It is known also if that site's own record is lost.
 	Proposer *client.Site `json:"proposer"`
 }
@@ -79,12 +84,12 @@ func (o *slotOutputs) addApplication(appliedAt, kilowatts int64) {
 	}
 }
 
-func (e *Event) addSiteOutput(siteID int, slot *client.Slot) {
+func (e *Event) addSiteOutput(site *SiteResult, slot *client.Slot) {
 	o, output := &e.outputs[slot.Slot-e.FirstSlot], slot.SiteOutput
 	// An output from a later slot is left from a wrong clock.
 	if output.AppliedSlot != 0 && output.AppliedSlot <= slot.Slot {
 		if o.outputCount++; output.Valid && !o.isValid || output.Valid == o.isValid && output.AppliedSlot > o.appliedSlot {
-			o.kilowatts, o.appliedSlot, o.isValid = output.Kilowatts, output.AppliedSlot, output.Valid
+			o.keptOutput, o.isValid = keptOutput{output.AppliedSlot, output.Kilowatts, encodeLevels(output)}, output.Valid
 		}
 	}
 	kilowatts, cluster := getEquipmentKilowatts(output), e.epochs.getCluster(cmp.Or(output.AppliedSlot, slot.Slot))
@@ -92,7 +97,11 @@ func (e *Event) addSiteOutput(siteID int, slot *client.Slot) {
 	if index < 0 {
 		index, o.levels = len(o.levels), append(o.levels, outputLevel{cluster: cluster, outputKilowatts: kilowatts})
 	}
-	o.levels[index].loadKilowatts += getLoad(cluster, siteID)
+	o.levels[index].loadKilowatts += getLoad(cluster, site.ID)
+	if len(cluster.Policy.Groups) > 0 && output.State == client.RunStateRunning {
+		o.hasGroupLevels = o.hasGroupLevels || len(output.Levels) > 0
+		site.shownRuns.addSlot(slot.Slot, output)
+	}
 }
 
 // isOutputKnown is false if all sites that show an output at offset can have been cut off from a cluster with another one.
@@ -168,7 +177,7 @@ func (e *Event) iterateAbsences() iter.Seq2[int, slotAbsences] {
 
 // scaleOutput returns the unrounded share of the level's load in its output, in kW.
 func (e *Event) scaleOutput(level outputLevel) float64 {
-	totalLoad := max(int64(e.getShareTable(level.cluster).GetTotalLoad()), 1)
+	totalLoad := max(int64(e.shares.GetTable(level.cluster).GetTotalLoad()), 1)
 	return float64(min(level.outputKilowatts, totalLoad)) * float64(level.loadKilowatts) / float64(totalLoad)
 }
 
@@ -178,20 +187,17 @@ func (e *Event) computeBalance(offset int, absences slotAbsences) OutputBalance 
 		return OutputBalance{}
 	}
 	outputs, cluster := &e.outputs[offset], e.getOutputCluster(offset)
-	balance := OutputBalance{OutputKilowatts: new(outputs.kilowatts)}
-	totalLoad := int64(e.getShareTable(cluster).GetTotalLoad())
-	if totalLoad == 0 {
+	balance := OutputBalance{OutputKilowatts: new(e.sumOutput(outputs.keptOutput))}
+	if e.shares.GetTable(cluster).GetTotalLoad() == 0 {
 		return balance
 	}
-	getShare := func(level outputLevel) float64 {
-		level.outputKilowatts = min(level.outputKilowatts, outputs.kilowatts)
-		return e.scaleOutput(level)
+	var taken, unconfirmed float64
+	if outputs.hasGroupLevels {
+		taken, unconfirmed = e.sumSiteShares(offset, absences.sites)
+	} else {
+		taken, unconfirmed = e.scaleSiteShares(offset, absences.sites)
 	}
-	untaken := float64(outputs.kilowatts)
-	for _, level := range outputs.levels {
-		untaken -= getShare(level)
-	}
-	unconfirmed := getShare(outputLevel{cluster, outputs.kilowatts, totalLoad - e.sumConfirmedLoad(offset, absences.sites)})
+	untaken := float64(*balance.OutputKilowatts) - taken
 	unconfirmed += float64(absences.unobservedKilowatts)
 	balance.StrandedKilowatts = new(int64)
 	for _, kilowatts := range absences.strandedKilowatts {
@@ -199,6 +205,17 @@ func (e *Event) computeBalance(offset int, absences slotAbsences) OutputBalance 
 	}
 	balance.UntakenKilowatts, balance.UnconfirmedKilowatts = new(int64(math.Round(max(untaken-unconfirmed, 0)))), new(int64(math.Round(unconfirmed)))
 	return balance
+}
+
+// scaleSiteShares is sumSiteShares for a slot without levels of groups. It need not visit each site.
+func (e *Event) scaleSiteShares(offset int, absent []int) (takenKilowatts, unconfirmedKilowatts float64) {
+	outputs, cluster := &e.outputs[offset], e.getOutputCluster(offset)
+	for _, level := range outputs.levels {
+		level.outputKilowatts = min(level.outputKilowatts, outputs.kilowatts)
+		takenKilowatts += e.scaleOutput(level)
+	}
+	unconfirmedLoad := int64(e.shares.GetTable(cluster).GetTotalLoad()) - e.sumConfirmedLoad(offset, absent)
+	return takenKilowatts, e.scaleOutput(outputLevel{cluster, outputs.kilowatts, unconfirmedLoad})
 }
 
 // sumConfirmedLoad returns the load, in the output's configuration, of the sites that have a record or were counted out.
@@ -239,13 +256,22 @@ func (e *Event) findProposer(outputs *slotOutputs) *client.Site {
 
 // ListOutputPeriods returns consecutive periods that cover all slots.
 func (e *Event) ListOutputPeriods() (periods []OutputPeriod) {
+	var lastLevels model.GroupLevels
 	for offset, absences := range e.iterateAbsences() {
+		var levels model.GroupLevels
+		if e.isOutputKnown(offset) {
+			levels = e.outputs[offset].groupLevels
+		}
 		balance, slot := e.computeBalance(offset, absences), e.FirstSlot+int64(offset)
-		if last := len(periods) - 1; last >= 0 && reflect.DeepEqual(periods[last].OutputBalance, balance) {
+		if last := len(periods) - 1; last >= 0 && levels == lastLevels && reflect.DeepEqual(periods[last].OutputBalance, balance) {
 			periods[last].SlotCount++
 		} else {
-			periods = append(periods, OutputPeriod{slot, 1, time.Unix(0, int64(model.Slot(slot).GetStart())).UTC(), balance, e.findProposer(&e.outputs[offset])})
+			periods = append(periods, OutputPeriod{
+				FirstSlot: slot, SlotCount: 1, StartTime: time.Unix(0, int64(model.Slot(slot).GetStart())).UTC(), OutputBalance: balance,
+				Levels: backend.ConvertLevels(e.getOutputCluster(offset), levels), Proposer: e.findProposer(&e.outputs[offset]),
+			})
 		}
+		lastLevels = levels
 	}
 	return periods
 }

@@ -21,7 +21,8 @@ type Request struct {
 	// AuditEntry is the request's first entry. For a command it has the Outcome, Slot and Error of the second.
 	client.AuditEntry
 	// AppliedAt is when the first site applied a slot, from the request's Slot on, whose output contained the requested
-	// value. OutputKilowatts is that output. Both are nil if that did not happen while the request stood, within the event.
+	// value. OutputKilowatts is that output: the total for a request for groups, and else the grid-wide one.
+	// Both are nil if that did not happen while the request stood, within the event.
 	AppliedAt       *time.Time `json:"applied_at"`
 	OutputKilowatts *int64     `json:"output_kw"`
 	// UnknownReason is set if AppliedAt is nil, but the record cannot rule out that the request was applied.
@@ -41,7 +42,11 @@ func IsCommand(entry *client.AuditEntry) bool {
 
 func (r *Request) setLastEntry(entry *client.AuditEntry) {
 	r.refreshedAt, r.refreshedSlot = entry.Time, entry.Slot
-	r.recordedEndSlot, r.endSlot = entry.Slot+entry.SlotCount, entry.Slot+entry.SlotCount
+	start := entry.Slot
+	if entry.From != nil {
+		start = int64(model.GetSlot(time.Duration(entry.From.UnixNano())))
+	}
+	r.recordedEndSlot, r.endSlot = start+entry.SlotCount, start+entry.SlotCount
 	if entry.SlotCount == 0 || entry.HoldsUntilLowered {
 		r.recordedEndSlot, r.endSlot = math.MaxInt64, math.MaxInt64
 	} else if !IsCommand(entry) {
@@ -52,8 +57,8 @@ func (r *Request) setLastEntry(entry *client.AuditEntry) {
 // ListRequests turns a site's ascending audit entries into requests. It merges a command's two entries, and a proposal's repetitions.
 func ListRequests(site client.Site, entries []client.AuditEntry) (requests []Request) {
 	type sourceKey struct {
-		interfaceName, source string
-		isCommand             bool
+		interfaceName, source, groups string
+		isCommand                     bool
 	}
 	lastIndexes := map[sourceKey]int{}
 	for _, entry := range entries {
@@ -61,7 +66,7 @@ func ListRequests(site client.Site, entries []client.AuditEntry) (requests []Req
 			markUnconfirmed(requests, &entry)
 			continue
 		}
-		key := sourceKey{entry.Interface, entry.Source, IsCommand(&entry)}
+		key := sourceKey{entry.Interface, entry.Source, strings.Join(entry.Groups, ","), IsCommand(&entry)}
 		if entry.SourceName != "" {
 			key = sourceKey{source: entry.SourceName}
 		}
@@ -97,7 +102,8 @@ func (r *Request) isAcceptedAs(entry *client.AuditEntry) bool {
 }
 
 func (r *Request) hasArgumentsOf(entry *client.AuditEntry) bool {
-	return r.Action == entry.Action && r.Feeder == entry.Feeder &&
+	return r.Action == entry.Action && r.Feeder == entry.Feeder && slices.Equal(r.Groups, entry.Groups) &&
+		reflect.DeepEqual(r.Amount, entry.Amount) &&
 		reflect.DeepEqual(r.SetpointKilowatts, entry.SetpointKilowatts) && reflect.DeepEqual(r.Controller, entry.Controller)
 }
 
@@ -122,6 +128,8 @@ func (r *Request) isEndedBy(command *Request) bool {
 	switch {
 	case command.Slot < r.refreshedSlot:
 		return false
+	case r.IsForGroups():
+		return r.Action != client.AuditGroupRelease && command.Time.After(r.refreshedAt) && command.endsSchedule(r)
 	case r.Action == client.AuditPropose:
 		return command.Action == client.AuditRelease || command.Action == client.AuditBlock && command.Controller != nil && command.Controller.ID == r.Site.ID
 	}
@@ -216,6 +224,10 @@ func (e *Event) SetEffect(request *Request) {
 	}
 	if request.Slot == 0 {
 		request.UnknownReason = "the audit log has no outcome in this range"
+		return
+	}
+	if request.IsForGroups() {
+		e.setGroupEffect(request)
 		return
 	}
 	for slot := max(request.Slot, e.FirstSlot); slot < min(e.FirstSlot+int64(len(e.outputs)), request.endSlot); slot++ {

@@ -310,7 +310,7 @@ func BenchmarkBalanceOfADayWithAChangeInEverySlot(b *testing.B) {
 		}
 	}
 	for offset := range int64(slotCount) {
-		event.outputs[offset] = slotOutputs{kilowatts: slotCount - offset, appliedSlot: offset, isValid: true, hasMarks: true, countedOut: absent}
+		event.outputs[offset] = slotOutputs{keptOutput: keptOutput{kilowatts: slotCount - offset, appliedSlot: offset}, isValid: true, hasMarks: true, countedOut: absent}
 	}
 	for b.Loop() {
 		event.ListOutputPeriods()

@@ -37,6 +37,11 @@ func NewHistory(configuration *backend.Configuration, first, last model.Slot, re
 	}
 	for index, span := range spans {
 		history.Outputs[index] = convertSpan(span)
+		if inForce, _ := configuration.GetSlotConfiguration(span.Slot); span.State == model.RunStateRunning || !span.IsShadow {
+			output := &history.Outputs[index].SiteOutput
+			output.Levels = backend.ConvertLevels(&inForce.Cluster, span.Levels)
+			output.AreLevelsUnknown = span.AreLevelsUnknown && len(inForce.Cluster.Policy.Groups) > 0
+		}
 	}
 	return history
 }

@@ -60,6 +60,33 @@ func (j *outputJournal) ListOutputSpans(from, until, now time.Duration) ([]model
 	return slices.Clip(slices.DeleteFunc(builder.spans, func(span model.OutputSpan) bool { return span.From >= span.Until })), nil
 }
 
+// ListOutputSpans is outputJournal.ListOutputSpans with the levels of the groups.
+func (s *Store) ListOutputSpans(from, until, now time.Duration) ([]model.OutputSpan, error) {
+	spans, err := s.outputJournal.ListOutputSpans(from, until, now)
+	return s.addLevels(spans), err
+}
+
+// addLevels completes spans in place, because the journal has no room for levels. The entry of a crash does not even
+// say whether there were any.
+func (h *history) addLevels(spans []model.OutputSpan) []model.OutputSpan {
+	for index := range spans {
+		span := &spans[index]
+		if span.Slot == 0 || span.State == model.RunStateRunning && !span.AreLevelsUnknown {
+			continue
+		}
+		record, _ := h.GetRecord(span.Slot)
+		if !record.HasLevels && span.Valid {
+			// The first slot of a long span can be past retention. A valid output has the levels of each due slot.
+			record, _ = h.GetRecord(model.GetSlot(span.From))
+			record.HasLevels = record.HasLevels && record.AppliedAt != 0 && record.AppliedAt < span.Until
+		}
+		if record.HasLevels {
+			span.Levels, span.AreLevelsUnknown = record.Levels, false
+		}
+	}
+	return spans
+}
+
 func (j *outputJournal) decodeFile(file journalFile, unsynced []locatedEntry) ([]outputEntry, error) {
 	table, err := j.readEntries(file, unsynced)
 	entries := make([]outputEntry, table.countEntries())
@@ -141,6 +168,7 @@ func (b *spanBuilder) addSpan(entry, next *outputEntry, isTimeVerified bool) {
 	span := model.OutputSpan{
 		From: entry.at, Until: next.at, State: entry.state, IsTimeUnverified: !isTimeVerified,
 		Slot: output.Slot, Kilowatts: output.Kilowatts, Armed: output.Armed, Valid: output.Valid, IsShadow: entry.isShadow,
+		AreLevelsUnknown: entry.isSuperseded && output.Slot != 0,
 	}
 	if max(span.From, b.from) >= min(span.Until, b.until) {
 		return
@@ -153,6 +181,7 @@ func (b *spanBuilder) addSpan(entry, next *outputEntry, isTimeVerified bool) {
 	if count := len(b.spans); count > 0 {
 		last, continued := &b.spans[count-1], span
 		continued.From, continued.Until = last.From, span.From
+		continued.AreLevelsUnknown = last.AreLevelsUnknown // One slot has one set of levels.
 		if *last == continued {
 			last.Until = span.Until
 			return

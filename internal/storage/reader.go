@@ -95,7 +95,8 @@ func (r *Reader) ListRecords(first, last model.Slot) iter.Seq[model.SlotRecord] 
 
 // ListOutputSpans is Store.ListOutputSpans.
 func (r *Reader) ListOutputSpans(from, until, now time.Duration) ([]model.OutputSpan, error) {
-	return r.journal.ListOutputSpans(from, until, now)
+	spans, err := r.journal.ListOutputSpans(from, until, now)
+	return r.records.addLevels(spans), err
 }
 
 // TakeCorruption is Store.TakeCorruption.

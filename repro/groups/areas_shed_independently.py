@@ -47,4 +47,17 @@ loads = {name: (group['level_kw'], group['shed_kw'], group['stranded_kw'])
 cluster.check_equal('groups', (loads['North'], loads['South']), ((0, 0, stranded_kw), (25000, 25000, 0)))
 for arguments in (['fleet', '--groups'], ['status'], ['audit']):
     print(cluster.cli.run_with_address(1, *arguments).text)
+
+time.sleep(1)
+result, report = cluster.cli.read_report(first_slot, get_slot() - 1, *([] if IS_CONTROL else [cluster.get_data_directory(2)]))
+print(result.text)
+cluster.check_equal('taken shares', {site['id']: site['taken_kw'] for site in report['sites'] if site['taken_kw']},
+                    north_kw | south_kw)
+last_period = report['outputs'][-1]
+cluster.check_equal('last period', (last_period['output_kw'], last_period['untaken_kw'], last_period['stranded_kw']),
+                    (25000, 0, stranded_kw))
+applied = [(request['action'], request['groups']) for request in report['requests']
+           if request['applied_at'] and 'groups' in request]
+cluster.check_equal('applied requests', sorted(applied),
+                    [('group_order', ['North']), ('group_order', ['South']), ('group_release', ['North'])])
 report_result(bool(cluster.faults), '; '.join(cluster.faults) or 'expected and got independent areas')

@@ -126,6 +126,11 @@ func (m *Map) IsDesignatedWriter(cluster *model.Cluster, id model.NodeID, client
 	return m.interfaces[client.Interface].soleClient == client.Name && (isSourceLeft || m.ListClients(client.Interface) == nil)
 }
 
+// MayHaveSource reports whether the settings give client a source, or leave that of its interface to any client.
+func (m *Map) MayHaveSource(client model.Source) bool {
+	return m.findName(client) != "" || m.findClients(client.Interface, client.Interface.String()) == nil
+}
+
 // GetOrderKey returns equal keys for the clients of one interface whose writes replace each other.
 func (m *Map) GetOrderKey(client model.Source) string {
 	if name := m.findName(client); name != "" {

@@ -24,6 +24,9 @@ type OutputSpan struct {
 	Slot         Slot
 	Kilowatts    uint32
 	Armed, Valid bool
+	// Levels come from the record of Slot. AreLevelsUnknown is set if there can have been some, and that record lacks them.
+	Levels           GroupLevels
+	AreLevelsUnknown bool
 	// IsShadow is set if equipment saw 0 kW instead of Kilowatts.
 	IsShadow bool
 	// IsTimeUnverified is set if From or Until comes from a clock that was never verified.

@@ -69,6 +69,12 @@ func formatSlot(slot model.Slot) string {
 	return time.Unix(0, int64(slot.GetStart())).UTC().Format(time.RFC3339Nano)
 }
 
+// CheckRaise returns why cluster forbids the controller origin to raise the group id to amount, or nil.
+func CheckRaise(cluster *model.Cluster, origin model.NodeID, id model.GroupID, amount model.Amount) error {
+	raise := Command{origin: origin, kind: model.CommandGroupRaise, groups: model.NewGroupSet(id), amount: amount}
+	return raise.checkConfiguration(cluster, nil)
+}
+
 // checkConfiguration returns why cluster or a block forbids c, or nil.
 func (c *Command) checkConfiguration(cluster *model.Cluster, blocked []model.NodeID) error {
 	if c.kind != model.CommandGroupRaise && !cluster.IsCommandSite(c.origin) {
