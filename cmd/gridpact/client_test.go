@@ -94,10 +94,10 @@ func TestSlotsCommand(t *testing.T) {
 		}
 	})
 	controller.AddRecord(model.SlotRecord{Slot: backendtest.CurrentSlot - 2, Decision: model.Decision{Round: 2}})
-	const expectedCSV = `slot,start_time,state,setpoint_kw,proposer,proposer_name,round,known_depth,excluded,applied_at,datagrams,bytes,calls,rounds,hops,complete,uncounted,output_kw,decided_at,site_state,site_output_kw,site_armed,site_valid,site_shadow,site_time_unverified,missing_count
-7199999997,2027-01-15T07:59:59.250Z,decided,7,2,'=1+1\n,2,2,0 1,2027-01-15T07:59:59.500Z,20,1400,12,2,4,true,,7,2027-01-15T07:59:59.340Z,running,,false,false,false,false,
-7199999998,2027-01-15T07:59:59.500Z,refused,,,,2,0,,,,,,,,false,,,,crashed,,,,,false,
-7199999999,2027-01-15T07:59:59.750Z,pending,,,,,0,,,,,,,,false,,,,,,,,,,
+	const expectedCSV = `slot,start_time,state,setpoint_kw,proposer,proposer_name,round,known_depth,excluded,applied_at,datagrams,bytes,calls,rounds,hops,complete,uncounted,output_kw,decided_at,site_state,site_output_kw,site_armed,site_valid,site_shadow,site_time_unverified,missing_count,site_levels
+7199999997,2027-01-15T07:59:59.250Z,decided,7,2,'=1+1\n,2,2,0 1,2027-01-15T07:59:59.500Z,20,1400,12,2,4,true,,7,2027-01-15T07:59:59.340Z,running,,false,false,false,false,,
+7199999998,2027-01-15T07:59:59.500Z,refused,,,,2,0,,,,,,,,false,,,,crashed,,,,,false,,
+7199999999,2027-01-15T07:59:59.750Z,pending,,,,,0,,,,,,,,false,,,,,,,,,,,
 `
 	for _, selection := range []string{"--last 3", "--from 7199999997", "--from 2027-01-15T08:59:59.3+01:00 --to 7199999999"} {
 		if actual := runCommand(t, "slots --format csv "+selection+" "+controller.address, 0); actual != expectedCSV {

@@ -88,11 +88,11 @@ func TestRecordGathersARangeAndNamesWhatItCannotRead(t *testing.T) {
 	arguments := fmt.Sprintf("record --from %d --to %d --out %s %s %s", recordStart, recordStart+client.MaxHistorySlots, outputDirectory, directory, writeSiteDirectory(t, 4, true))
 	runCommand(t, arguments+" "+stopped.address, exitFailure, "6400000000  2020-09-13T12:26:40.000Z  10s ", "agreement was on time", "1 of 3 controllers could not be read", "connection refused")
 	for name, expected := range map[string]string{
-		"site-0-outputs.csv": `from,until,site_state,site_output_kw,site_armed,site_valid,site_shadow,site_time_unverified
-2020-09-13T12:26:40.000Z,2020-09-13T12:26:40.250Z,running,,false,false,false,false
-2020-09-13T12:26:40.250Z,2020-09-13T12:26:50.000Z,running,60000,true,true,false,false
-2020-09-13T12:26:50.000Z,2020-09-13T12:27:01.000Z,running,60000,true,false,false,false
-2020-09-13T12:27:01.000Z,2020-09-13T12:43:44.250Z,stopped,,,,,false
+		"site-0-outputs.csv": `from,until,site_state,site_output_kw,site_armed,site_valid,site_shadow,site_time_unverified,site_levels
+2020-09-13T12:26:40.000Z,2020-09-13T12:26:40.250Z,running,,false,false,false,false,
+2020-09-13T12:26:40.250Z,2020-09-13T12:26:50.000Z,running,60000,true,true,false,false,
+2020-09-13T12:26:50.000Z,2020-09-13T12:27:01.000Z,running,60000,true,false,false,false,
+2020-09-13T12:27:01.000Z,2020-09-13T12:43:44.250Z,stopped,,,,,false,
 `,
 		"site-4-slots.csv": runCommand(t, "slots --format csv --last 1 --data-dir "+directory, 0)[:100],
 		"slots.csv":        "\n6400000001,2020-09-13T12:26:40.250Z,decided,60000,2,60000,1,90,19750,4,1,0,",

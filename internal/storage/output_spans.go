@@ -66,12 +66,11 @@ func (s *Store) ListOutputSpans(from, until, now time.Duration) ([]model.OutputS
 	return s.addLevels(spans), err
 }
 
-// addLevels completes spans in place, because the journal has no room for levels. The entry of a crash does not even
-// say whether there were any.
+// addLevels completes spans in place, because the journal has no room for levels.
 func (h *history) addLevels(spans []model.OutputSpan) []model.OutputSpan {
 	for index := range spans {
 		span := &spans[index]
-		if span.Slot == 0 || span.State == model.RunStateRunning && !span.AreLevelsUnknown {
+		if !span.AreLevelsUnknown {
 			continue
 		}
 		record, _ := h.GetRecord(span.Slot)
@@ -80,7 +79,9 @@ func (h *history) addLevels(spans []model.OutputSpan) []model.OutputSpan {
 			record, _ = h.GetRecord(model.GetSlot(span.From))
 			record.HasLevels = record.HasLevels && record.AppliedAt != 0 && record.AppliedAt < span.Until
 		}
-		if record.HasLevels {
+		if span.State == model.RunStateCrashed && record.Levels == "" {
+			span.Slot, span.Kilowatts, span.AreLevelsUnknown = 0, 0, false
+		} else if record.HasLevels {
 			span.Levels, span.AreLevelsUnknown = record.Levels, false
 		}
 	}
@@ -104,6 +105,8 @@ type spanBuilder struct {
 	// spans holds those that reach into the range, uncut. None ends after highestUntil.
 	spans        []model.OutputSpan
 	highestUntil time.Duration
+	// lastRunning is the last entry of a running process that addSpan has taken.
+	lastRunning outputEntry
 }
 
 func (b *spanBuilder) addEntry(next outputEntry) {
@@ -156,7 +159,13 @@ func isContinuous(entry, next *outputEntry) bool {
 }
 
 func (b *spanBuilder) addSpan(entry, next *outputEntry, isTimeVerified bool) {
-	output := entry.output
+	output, mayHaveLevels := entry.output, entry.isSuperseded
+	if entry.state == model.RunStateRunning {
+		b.lastRunning = *entry
+	} else if last := &b.lastRunning; entry.state == model.RunStateCrashed && last.isSuperseded && !last.isChanging && !last.output.IsOutdated {
+		// Levels outdate the output for the next process, but equipment keeps it. addLevels excludes the other causes.
+		output.Slot, output.IsOutdated, mayHaveLevels = last.output.Slot, false, true
+	}
 	// A stop can last for any time, so only the applied slot shows that it does not begin too early.
 	isDown := entry.state != 0 && entry.state != model.RunStateRunning && next.state != 0 && output.Slot != 0 && entry.at >= output.Slot.GetStart()
 	if !isDown && !isContinuous(entry, next) {
@@ -168,7 +177,7 @@ func (b *spanBuilder) addSpan(entry, next *outputEntry, isTimeVerified bool) {
 	span := model.OutputSpan{
 		From: entry.at, Until: next.at, State: entry.state, IsTimeUnverified: !isTimeVerified,
 		Slot: output.Slot, Kilowatts: output.Kilowatts, Armed: output.Armed, Valid: output.Valid, IsShadow: entry.isShadow,
-		AreLevelsUnknown: entry.isSuperseded && output.Slot != 0,
+		AreLevelsUnknown: mayHaveLevels && output.Slot != 0,
 	}
 	if max(span.From, b.from) >= min(span.Until, b.until) {
 		return

@@ -53,6 +53,7 @@ result, report = cluster.cli.read_report(first_slot, get_slot() - 1, *([] if IS_
 print(result.text)
 cluster.check_equal('taken shares', {site['id']: site['taken_kw'] for site in report['sites'] if site['taken_kw']},
                     north_kw | south_kw)
+cluster.check_equal('kept energy', report['sites'][2]['kept_mwh'] > 0, not IS_CONTROL)
 last_period = report['outputs'][-1]
 cluster.check_equal('last period', (last_period['output_kw'], last_period['untaken_kw'], last_period['stranded_kw']),
                     (25000, 0, stranded_kw))
