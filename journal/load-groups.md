@@ -74,7 +74,9 @@ sites of each group still shed at least its level.
 | An order from shadow mode that was still being offered became real in the first slot after it | Unit test | That slot counts as a release of all groups |
 | With over 16 relays repeating their raises, the shared overflow record would have refused every delayed release | Reading | The record of a group's raises is part of its order, and never overflows |
 
-Three further runs of 4,000 broke the bounds on rounds or strides. Two of them do so without groups too.
+After these fixes, 2,000 runs on new seeds kept every invariant of the groups: 105,503 confirmed commands and 2.7 million
+levels, of which 63% had equal limits. Four of all 6,000 runs broke other promises, and are not traced. Three exceeded the
+bounds on rounds or strides, two of them also without groups. In one, a stalled host dated an application 119 ms too early.
 
 Of 18 deliberately broken variants, the campaign catches 15 within 13 seeds. It misses a checkpoint without orders, an
 exchanged output without levels, and a decision from catch-up that counts as unchanged. Each of those has its own test.
