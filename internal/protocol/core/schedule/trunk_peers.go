@@ -11,25 +11,31 @@ func (s *Schedule) MayCrossTrunk() bool {
 	return memberCount <= limit || s.IsEdge() || s.ctx.Random.IntN(memberCount) < limit
 }
 
-// ChooseZonePeer returns a random fit core site behind the controller's narrow trunk whose link is about as fast as its own,
-// and for which isEligible holds. It prefers one for which isIdle holds.
+// ChooseZonePeer returns a random core site behind the controller's narrow trunk whose link is about as fast as its own,
+// and for which isEligible holds. It prefers a fit one, and among those one for which isIdle holds. A zone that returns
+// from an outage has no fit site, so the result is then an unfit one, unless MayCrossTrunk lets the request leave the zone.
 func (s *Schedule) ChooseZonePeer(isEligible, isIdle func(model.NodeID) bool) (peer model.NodeID, isFound bool) {
 	members, layout := s.Topology.ListTrunkMembers(s.ctx.ID), s.GetLayout(s.ctx.Slot)
 	if len(members) == 0 {
 		return 0, false
 	}
-	start := s.ctx.Random.IntN(len(members))
+	start, hasUnfitPeer := s.ctx.Random.IntN(len(members)), false
 	for step := range members {
 		id := members[(start+step)%len(members)]
-		if id == s.ctx.ID || !layout.HasPosition(id) || layout.IsEdge(id) || !layout.IsFit(layout.Roster, id) || !isEligible(id) ||
+		if id == s.ctx.ID || !layout.HasPosition(id) || layout.IsEdge(id) || !isEligible(id) ||
 			!s.Topology.GetPath(id, layout.Roster.Network).CanServe(s.GetOwnPath()) {
 			continue
 		}
-		if peer, isFound = id, true; isIdle(id) {
-			break
+		switch {
+		case layout.IsFit(layout.Roster, id) && isIdle(id):
+			return id, true
+		case layout.IsFit(layout.Roster, id):
+			peer, isFound = id, true
+		case !isFound:
+			peer, hasUnfitPeer = id, true
 		}
 	}
-	return peer, isFound
+	return peer, isFound || hasUnfitPeer && !s.MayCrossTrunk()
 }
 
 // LimitTrunkRequest returns peer, or a peer of the own zone if the request would cross a narrow trunk and MayCrossTrunk is false.

@@ -27,15 +27,21 @@ func (h *arrivalHistory) addSample(offset time.Duration) {
 	h.offsets[0], h.sampleCount = offset, min(h.sampleCount+1, len(h.offsets))
 }
 
-// getUsualOffset returns the second highest sample, or model.Never if there are too few.
-func (h *arrivalHistory) getUsualOffset() time.Duration {
+// getOffset returns the sample that skippedCount others exceed, at least the median, or model.Never if there are too few.
+func (h *arrivalHistory) getOffset(skippedCount int) time.Duration {
 	const minSampleCount = 3
 	if h.sampleCount < minSampleCount {
 		return model.Never
 	}
 	sorted := h.offsets
 	slices.Sort(sorted[:h.sampleCount])
-	return sorted[h.sampleCount-2]
+	return sorted[max(h.sampleCount-1-skippedCount, h.sampleCount/2)]
+}
+
+// wasDecisionPulled reports whether the decision of slot has arrived as the answer to a pull.
+func (b *Broadcast) wasDecisionPulled(slot model.Slot) bool {
+	state := b.slots.Find(slot)
+	return state != nil && state.hasForwarded && b.GetOrigin(state.sender, slot) != OriginPush
 }
 
 // getLatestFirstPull returns the time past which no margin may delay the first pull of the decision of slot, so that the
@@ -46,11 +52,17 @@ func (b *Broadcast) getLatestFirstPull(slot model.Slot) time.Duration {
 		return model.Never
 	}
 	layout := b.schedule.GetLayout(slot)
-	position, usualOffset, repairTime := layout.GetPosition(b.ctx.ID), b.arrivals.getUsualOffset(), b.getRepairTime(slot)
+	position, usualOffset, repairTime := layout.GetPosition(b.ctx.ID), b.arrivals.getOffset(1), b.getRepairTime(slot)
 	lastTimelyOffset := model.DecisionDeadline - repairTime
 	// The schedule assumes full queues there, and can be too late for a decision that usually arrives 50 ms earlier.
 	if b.schedule.Topology.HasNarrowTrunks() {
-		if lastTimelyOffset -= timeconst.SkewAllowance; usualOffset > lastTimelyOffset-repairTime/4 {
+		lastTimelyOffset -= timeconst.SkewAllowance
+		// The parent has probably failed, and so have some peers. An earlier subscription leaves time for a retry.
+		medianOffset := b.arrivals.getOffset(len(b.arrivals.offsets))
+		if b.wasDecisionPulled(slot-1) && medianOffset < lastTimelyOffset-repairTime {
+			return slot.GetStart() + medianOffset
+		}
+		if usualOffset > lastTimelyOffset-repairTime/4 {
 			return model.Never
 		}
 		return slot.GetStart() + min(max(usualOffset+repairTime, lastTimelyOffset-repairTime), lastTimelyOffset)
