@@ -41,7 +41,8 @@ func newCampaignCommand() *cobra.Command {
 	flags.BoolVar(&options.TargetsGroups, "groups", false, "give every run a small cluster with load groups, and commands for them")
 	flags.BoolVar(&options.TargetsFeeders, "feeders", false, "give every run a small cluster with feeders, and faults of their equipment")
 	flags.BoolVar(&options.TargetsEdges, "edges", false, "give every run edge sites behind NAT, and faults of their hubs and addresses")
-	command.MarkFlagsMutuallyExclusive("permanent-kills", "holders", "feeders", "groups", "edges")
+	flags.BoolVar(&options.AddsFieldConditions, "field", false, "combine gateway CPUs, narrow trunks, LTE and slow flash with the faults")
+	command.MarkFlagsMutuallyExclusive("permanent-kills", "field", "holders", "feeders", "groups", "edges")
 	flags.IntVar(&options.MaxShrunkPerKind, "max-shrunk", 10, "reduce this many failed runs of each kind to the faults that they need")
 	flags.StringVar(&outputDirectory, "out", "campaign-failures", "`directory` for the scenario file of each failed run")
 	return command

@@ -35,6 +35,8 @@ type Options struct {
 	// KillsPermanently adds kills without a restart, which find faults that last while up to max_faults controllers stay down. It is off by default, because such
 	// runs can fail at a documented limit or for lack of capacity. Set it after changes to quorums, roles or requests. See journal/review-of-limits.md.
 	KillsPermanently bool
+	// AddsFieldConditions gives the runs gateway CPUs, narrow trunks, LTE and slow flash. Some fail at known limits.
+	AddsFieldConditions bool
 	// TargetsHolders runs small clusters whose faults all hit one site with a hold and three peers, around its writes.
 	TargetsHolders bool
 	// TargetsFeeders runs small clusters that all have feeders, with faults of the equipment.
@@ -108,6 +110,9 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	if options.TargetsFeeders {
 		return runScenarios(ctx, options, addAcceptorTimeouts(generateFeederScenario))
+	}
+	if options.AddsFieldConditions {
+		return runScenarios(ctx, options, addAcceptorTimeouts(generateFieldScenario))
 	}
 	generateMixed := addAcceptorTimeouts(func(seed int64, maxControllers int) *scenario.Scenario {
 		return generateScenario(seed, maxControllers, options.KillsPermanently)

@@ -31,6 +31,13 @@ const (
 
 // generateScenario derives a cluster, its links, a workload, a policy, changes and faults from the seed.
 func generateScenario(seed int64, maxControllers int, killsPermanently bool) *scenario.Scenario {
+	return generateAdaptedScenario(seed, maxControllers, killsPermanently, func(*scenario.Scenario) {})
+}
+
+// generateAdaptedScenario is generateScenario, with a call of adaptCluster before the changes and faults are drawn.
+func generateAdaptedScenario(
+	seed int64, maxControllers int, killsPermanently bool, adaptCluster func(*scenario.Scenario),
+) *scenario.Scenario {
 	generated := scenario.New(0, 0, SlotsPerRun)
 	generated.Name, generated.Seed = fmt.Sprintf("campaign-%d", seed), seed
 	random := generated.NewRandom(scenario.StreamCampaign)
@@ -58,6 +65,7 @@ func generateScenario(seed int64, maxControllers int, killsPermanently bool) *sc
 		ClockOffsetMs: drawChoice(random, 0, 1, 1, 4.0), FsyncMs: drawChoice(random, 0.1, 1, 1, 4), RecoverySlots: recoverySlots,
 	}
 	undeclareRefusedLinks(generated)
+	adaptCluster(generated)
 	if !killsPermanently {
 		generateChanges(generated)
 	}

@@ -31,6 +31,7 @@ const (
 	StreamCampaignCommittee
 	streamGroups
 	StreamCampaignGroups
+	StreamCampaignFieldConditions
 )
 
 // NewRandom returns a generator that depends only on the seed, the stream and the indexes.
