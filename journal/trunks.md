@@ -122,6 +122,31 @@ Catch-up, checks of the delay and `OutputExchange` then kept the trunks full, an
 With a declared CPU factor, the schedule of `bad-day-wired` expects a decision so late that its first pull came at 144 to 188. Decisions arrive at 88 to 110.
 So each lost datagram missed the deadline, and 86% of the slots were on time. The pull now follows the measured arrivals. Two full runs have 99 and 100% on time.
 
+In the first 140 slots of `bad-day`, the wired sites missed these slots, with seed 1:
+
+| Rule | Slots missed |
+|---|--:|
+| No early pull if two of the last eight decisions were late | 8 |
+| The same, but a subscription at the median arrival after a pulled decision. Dropped | 8 |
+| No early pull only if the median is late | 5 |
+| **Also, relays pull as soon as the decision is later than usual** | 2 |
+
+Two other seeds also miss two slots with the last rule.
+
+## A zone returns
+
+Eighty random combinations of gateway CPUs, trunks, LTE, outages and slow flash all started, and broke no promise. The median of their slowest sheds is 500.
+The six with the least validity had trunks below 1 Mbit/s. The worst took 12,250, after a partitioned zone had returned, and so did one seed in 24 on supported trunks:
+`trunk-collapse` with `max_excluded: 149`, an outage of 300 in every slot, 20 power cuts, and a partition of one zone for 4 s.
+No site of that zone was listed, so every pull and every fetch crossed its trunk.
+
+| Variant | Seeds | Valid | Slowest shed |
+|---|--:|--:|--:|
+| Before | 24 | 98.4% | 12,750 |
+| **Unlisted peers of the own zone stand in** | 24 | 99.4% | 2,137 |
+| Also, few pulls go to a known live peer outside the zone. Dropped | 24 | 99.1% | 2,137 |
+| Also, the copies of a second verdict stay in the zone. Dropped: the mismatch rose from 11 to 36 | 30 | 99.2% | 2,137 |
+
 ## Limits
 
 | Scenario | What bounds it |
@@ -135,6 +160,7 @@ So each lost datagram missed the deadline, and 86% of the slots were on time. Th
 
 - A decision enters a zone four or five times, by choice. Clusters with cells keep the tree of those.
 - At 500 kbit/s for 50 sites, about half of the starts take a stride, and its action delay for up to 256 s (G8).
+- A zone that returns during other faults can still overload its trunk for some seconds, with polls, bypasses and second verdicts (G8).
 - The copies of a second verdict cross the trunks: up to 2,900 in a slot of `bad-day-wired`, or 22% of a trunk.
 - A queue that lasts for over 2 s is still recorded as a delay. A trunk that the cluster file does not declare gets none of these rules.
 - The expected failure of N996 runs with wide trunks, because none of 110 seeds showed it with narrow ones.

@@ -38,12 +38,6 @@ func (h *arrivalHistory) getOffset(skippedCount int) time.Duration {
 	return sorted[max(h.sampleCount-1-skippedCount, h.sampleCount/2)]
 }
 
-// wasDecisionPulled reports whether the decision of slot has arrived as the answer to a pull.
-func (b *Broadcast) wasDecisionPulled(slot model.Slot) bool {
-	state := b.slots.Find(slot)
-	return state != nil && state.hasForwarded && b.GetOrigin(state.sender, slot) != OriginPush
-}
-
 // getLatestFirstPull returns the time past which no margin may delay the first pull of the decision of slot, so that the
 // repair meets model.DecisionDeadline. It returns model.Never if a decision that is missing by then is probably late,
 // and not lost, or if the links have no room for needless pulls. See journal/steady-repair-deadline.md.
@@ -56,16 +50,7 @@ func (b *Broadcast) getLatestFirstPull(slot model.Slot) time.Duration {
 	lastTimelyOffset := model.DecisionDeadline - repairTime
 	// The schedule assumes full queues there, and can be too late for a decision that usually arrives 50 ms earlier.
 	if b.schedule.Topology.HasNarrowTrunks() {
-		lastTimelyOffset -= timeconst.SkewAllowance
-		// The parent has probably failed, and so have some peers. An earlier subscription leaves time for a retry.
-		medianOffset := b.arrivals.getOffset(len(b.arrivals.offsets))
-		if b.wasDecisionPulled(slot-1) && medianOffset < lastTimelyOffset-repairTime {
-			return slot.GetStart() + medianOffset
-		}
-		if usualOffset > lastTimelyOffset-repairTime/4 {
-			return model.Never
-		}
-		return slot.GetStart() + min(max(usualOffset+repairTime, lastTimelyOffset-repairTime), lastTimelyOffset)
+		return b.getFirstPullBehindTrunk(slot, position.IsLeaf())
 	}
 	// The peers need the decision only once the pull has reached them.
 	isProbablyLate := layout.Timing.GetPullOffset(position) > lastTimelyOffset || usualOffset > lastTimelyOffset+position.Hop
@@ -73,4 +58,22 @@ func (b *Broadcast) getLatestFirstPull(slot model.Slot) time.Duration {
 		return model.Never
 	}
 	return slot.GetStart() + lastTimelyOffset
+}
+
+// getFirstPullBehindTrunk is getLatestFirstPull for narrow trunks. The result follows the usual arrival, and leaves
+// time for two attempts if that permits.
+func (b *Broadcast) getFirstPullBehindTrunk(slot model.Slot, isLeaf bool) time.Duration {
+	usualOffset, medianOffset := b.arrivals.getOffset(1), b.arrivals.getOffset(len(b.arrivals.offsets))
+	repairTime := b.getRepairTime(slot)
+	lastTimelyOffset, margin := model.DecisionDeadline-timeconst.SkewAllowance-repairTime, repairTime/4
+	switch {
+	case medianOffset > lastTimelyOffset-margin:
+		// A mass failure makes a few slots late, but not the median. The repairs of the next slots must still be in time.
+		return model.Never
+	case isLeaf:
+		return slot.GetStart() + min(max(usualOffset+repairTime, lastTimelyOffset-repairTime), lastTimelyOffset)
+	default:
+		// A relay's children need about another repairTime. Relays are few, so their needless pulls cost little.
+		return slot.GetStart() + min(usualOffset+margin, max(medianOffset+margin, lastTimelyOffset-repairTime))
+	}
 }
