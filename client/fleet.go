@@ -111,6 +111,10 @@ type FleetFeederState struct {
 	MeasuredSlot  int64 `json:"measured_slot"`
 	Count         int   `json:"count"`
 	SelectedCount int   `json:"selected_count"`
+	// AvailableSlot is the slot that the available load and Inoperable describe, or 0.
+	AvailableSlot int64 `json:"available_slot,omitzero"`
+	// Inoperable has up to eight of the live sites that would move no breaker.
+	Inoperable []InoperableSite `json:"inoperable,omitempty"`
 	// IsAtLimit means that no further feeder can be selected, although the output is not covered.
 	IsAtLimit bool `json:"at_limit"`
 	// IsLoadImplausible means that the measured load is outside 40 to 150% of the nominal load.
@@ -129,7 +133,7 @@ const (
 type FleetQuery struct {
 	ListsZones bool
 	// Any of these requests the sites that match all of them. Zone is a whole name, and Name a part of one.
-	// Both ignore letter case.
+	// Both ignore letter case. Name also matches the site that has it as its ID.
 	Sites, Zone, Name string
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mistral-grid/gridpact/client"
+	"github.com/mistral-grid/gridpact/internal/api/fleetview"
 )
 
 func runTestOrder(command *cobra.Command, controller *client.Client, kilowatts int64, printsJSON bool) error {
@@ -56,19 +57,12 @@ func printTestResult(command *cobra.Command, printsJSON bool, result client.Test
 		lines = append(lines, "Wrong clock: controller "+formatSite(site))
 	}
 	for _, site := range result.Inoperable {
-		lines = append(lines, fmt.Sprintf("No commands: controller %s: %s", formatSite(site.Site), inoperableCauses[site.Reason]))
+		lines = append(lines, fmt.Sprintf("No commands: controller %s: %s", formatSite(site.Site), fleetview.DescribeInoperableReason(site.Reason)))
 	}
 	if count := result.InoperableCount; count != nil && *count > len(result.Inoperable) {
 		lines = append(lines, fmt.Sprintf("No commands: %d further sites", *count-len(result.Inoperable)))
 	}
 	return cmp.Or(printReply(command, printsJSON, result, strings.Join(lines, "\n")), checkTestOrder(&result))
-}
-
-var inoperableCauses = map[client.InoperableReason]string{
-	client.InoperableInhibited: "all of its feeders are inhibited",
-	client.InoperableNoGateway: "no gateway reads its commands",
-	client.InoperableWaiting:   "it waits for its peers; its status names the cause",
-	client.InoperableDisarmed:  "it is not armed",
 }
 
 // checkTestOrder returns an error unless result shows that every site would follow an order.

@@ -50,6 +50,10 @@ func (s *service) requireToken(next http.Handler) http.HandlerFunc {
 		logDenial(s.tokenWarning, request)
 		writer.Header().Set("Connection", "close")
 		writer.Header()["Www-Authenticate"] = []string{`Bearer realm="gridpact"`, `Basic realm="gridpact"`}
+		if strings.HasPrefix(request.Header.Get("Accept"), "text/html") {
+			http.Error(writer, "The token is missing or wrong. Reload this page, and enter a token as the password.", http.StatusUnauthorized)
+			return
+		}
 		jsonreply.WriteError(writer, jsonreply.NewError(http.StatusUnauthorized, "the token is missing or wrong: send it as Authorization: Bearer TOKEN, or as the password in a browser"))
 	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/text/cases"
@@ -76,6 +77,7 @@ func buildFleet(configuration *backend.Configuration, status *model.Status, quer
 		fleet.Feeders = &client.FleetFeederState{
 			MeasuredSlot: int64(totals.Slot), Count: totals.FeederCount, SelectedCount: totals.WindowCount,
 			IsAtLimit: totals.IsWindowAtLimit, IsLoadImplausible: totals.IsLoadFactorClamped, FeederDetails: convertFeederDetails(totals),
+			AvailableSlot: int64(totals.AvailableSlot), Inoperable: convertInoperableSites(configuration, &totals.Inoperable),
 		}
 		if b.isCurrent() {
 			fleet.FleetLoad, fleet.UnknownShareCount = convertFeederTotals(totals, selectNewerOutput(status, b.output.Kilowatts)), totals.UnknownSiteCount
@@ -155,6 +157,16 @@ func (b *fleetBuilder) buildSite(id model.NodeID) client.FleetSite {
 	return site
 }
 
+// listAbsentSites returns the members that are known not to be live.
+func (b *fleetBuilder) listAbsentSites() (sites []client.FleetSite) {
+	for _, id := range b.configuration.Cluster.ListMembers() {
+		if state := b.getState(id); state != client.SiteLive && state != client.SiteUnknown {
+			sites = append(sites, b.buildSite(id))
+		}
+	}
+	return sites
+}
+
 func addSite(totals *client.FleetTotals, site *client.FleetSite) {
 	if totals.SiteCounts == nil {
 		totals.SiteCounts = map[client.SiteState]int{}
@@ -191,7 +203,7 @@ func matchesQuery(site *client.FleetSite, query client.FleetQuery) bool {
 	hasState := slices.Contains([]string{"", client.AllSites, string(site.State)}, query.Sites) ||
 		query.Sites == client.AbsentSites && site.State != client.SiteLive
 	return hasState && (query.Zone == "" || strings.EqualFold(site.Zone, query.Zone)) &&
-		(query.Name == "" || strings.Contains(foldName(site.Name), foldName(query.Name)))
+		(query.Name == "" || query.Name == strconv.Itoa(site.ID) || strings.Contains(foldName(site.Name), foldName(query.Name)))
 }
 
 // foldName removes the differences in letter case, Unicode normalization form and repeated white space.

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/mistral-grid/gridpact/client"
-	"github.com/mistral-grid/gridpact/internal/api/dashboard"
 	"github.com/mistral-grid/gridpact/internal/api/fleetview"
 	"github.com/mistral-grid/gridpact/internal/api/jsonreply"
 	"github.com/mistral-grid/gridpact/internal/api/tokens"
@@ -86,7 +85,10 @@ func (s *service) getFleetSnapshot(request *http.Request) (fleetview.Snapshot, e
 		return fleetview.Snapshot{}, err
 	}
 	configuration := s.backend.GetConfiguration()
-	snapshot := fleetview.NewSnapshot(&fleet, dashboard.NewHoldTable(new(s.convertStatus(status))), &configuration.Cluster)
+	snapshot := fleetview.NewSnapshot(&fleetview.Content{
+		Status: s.convertStatus(status), Fleet: fleet, Groups: buildGroupList(configuration, &status),
+		AbsentSites: newFleetBuilder(configuration, &status).listAbsentSites(),
+	}, &configuration.Cluster)
 	if token := getToken(request); token.Role < tokens.RoleAdmin {
 		snapshot.CommandProblem = fmt.Sprintf("token %q has the role %v, and commands need the role admin", token.Name, token.Role)
 	} else if err := configuration.Content.CheckCommandSite(configuration.ID); err != nil {

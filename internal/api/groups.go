@@ -33,11 +33,9 @@ func buildGroupList(configuration *backend.Configuration, status *model.Status) 
 		return list
 	}
 	absentSites, missingKilowatts := map[model.NodeID]client.FleetSite{}, map[model.NodeID]uint32{}
-	for _, id := range cluster.ListMembers() {
-		if b.isCurrent() && configuration.Cluster.IsMember(id) && b.getState(id) != client.SiteLive {
-			absentSites[id] = b.buildSite(id)
-			missingKilowatts[id] = uint32(getOrZero(absentSites[id].ShortfallKilowatts))
-		}
+	for _, site := range b.listAbsentSites() {
+		id := model.NodeID(site.ID)
+		absentSites[id], missingKilowatts[id] = site, uint32(getOrZero(site.ShortfallKilowatts))
 	}
 	for index, described := range shares.DescribeGroups(cluster, status.Output.GetOutput(), missingKilowatts) {
 		group := client.Group{

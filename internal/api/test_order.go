@@ -42,10 +42,7 @@ func (s *service) runTestOrder(request *http.Request) (client.TestOrderResult, e
 		result.FeederCount, result.EstimatedKilowatts = new(order.CountMemberFeeders(rise.Window)), new(order.SumKilowatts(rise.Window)*rise.GetLoadPercent()/100)
 		if inoperable := s.waitForSurvey(request.Context(), record.Slot); inoperable != nil {
 			result.InoperableCount = new(int(inoperable.Count))
-			for _, site := range inoperable.ListNamed() {
-				converted := convertSites(configuration, []model.NodeID{site.ID})[0]
-				result.Inoperable = append(result.Inoperable, client.InoperableSite{Site: converted, Reason: inoperableReasons[site.Reason]})
-			}
+			result.Inoperable = convertInoperableSites(configuration, inoperable)
 		}
 	}
 	return result, nil
@@ -137,4 +134,11 @@ func (s *service) waitForSurvey(ctx context.Context, slot model.Slot) *model.Ino
 		}
 	}
 	return nil
+}
+
+func convertInoperableSites(configuration *backend.Configuration, sites *model.InoperableSites) (converted []client.InoperableSite) {
+	for _, site := range sites.ListNamed() {
+		converted = append(converted, client.InoperableSite{Site: convertSite(configuration, site.ID), Reason: inoperableReasons[site.Reason]})
+	}
+	return converted
 }

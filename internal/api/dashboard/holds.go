@@ -76,23 +76,28 @@ func describeHold(status *client.Status, hold client.Hold) (owner, end string) {
 
 // NewHoldTable lists the order, the holds, the sites that prevent a fall, and the blocks.
 func NewHoldTable(status *client.Status) webpage.Table {
+	return NewHoldTableInUnit(status, formatKilowatts)
+}
+
+// NewHoldTableInUnit is NewHoldTable with another formatLoad, which takes kW.
+func NewHoldTableInUnit(status *client.Status, formatLoad func(int64) string) webpage.Table {
 	table := webpage.Table{ID: "holds", Title: "Orders, holds and blocks", Columns: []string{"What", "From", "Until"}}
 	addRow := func(isWarning bool, cells ...string) {
 		table.Rows = append(table.Rows, webpage.Row{Cells: cells, Level: webpage.GetLevelIf(isWarning, webpage.LevelWarning)})
 	}
 	if order := status.Order; order != nil {
-		addRow(false, "Order of "+formatKilowatts(order.Kilowatts), describeOwner(*order), describeEnd(*order, orderEndCondition))
+		addRow(false, "Order of "+formatLoad(order.Kilowatts), describeOwner(*order), describeEnd(*order, orderEndCondition))
 	}
 	for _, order := range status.GroupOrders {
-		addRow(false, fmt.Sprintf("Order of %s for %s", formatKilowatts(*order.Kilowatts), order.Group),
+		addRow(false, fmt.Sprintf("Order of %s for %s", formatLoad(*order.Kilowatts), order.Group),
 			describeOptionalInstant(order.From, "in force"), describeOptionalInstant(order.Until, "a release of the group"))
 	}
 	for _, hold := range status.Holds {
 		owner, end := describeHold(status, hold)
-		addRow(hold.IsOwnerAbsent, "Hold of "+formatKilowatts(hold.Kilowatts), owner, end)
+		addRow(hold.IsOwnerAbsent, "Hold of "+formatLoad(hold.Kilowatts), owner, end)
 	}
 	if status.RetainedKilowatts > 0 {
-		addRow(false, "Last setpoint of "+formatKilowatts(status.RetainedKilowatts), "refused slots, which keep it", "a new setpoint, an order or a release")
+		addRow(false, "Last setpoint of "+formatLoad(status.RetainedKilowatts), "refused slots, which keep it", "a new setpoint, an order or a release")
 	}
 	if status.NeedsCommand {
 		addRow(true, "Restoration", "the policy, which keeps load off after its request has ended", "a release")
@@ -101,7 +106,7 @@ func NewHoldTable(status *client.Status) webpage.Table {
 	}
 	for _, bound := range status.Bounds {
 		cause, end := DescribeBound(bound)
-		addRow(true, "Bound of "+formatKilowatts(bound.Kilowatts), formatSite(bound.Site)+", "+cause,
+		addRow(true, "Bound of "+formatLoad(bound.Kilowatts), formatSite(bound.Site)+", "+cause,
 			describeEnd(client.Hold{LastSlot: bound.LastSlot}, end))
 	}
 	if len(status.Blocked) > 0 {

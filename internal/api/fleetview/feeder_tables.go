@@ -4,29 +4,51 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/webpage"
 )
 
-var feederColumns = []string{"Feeder", "Point", "Priority", "Nominal kW", "Measured kW", "Command", "Breaker", "Inhibit", "State"}
+// loadUnit is the unit of the loads in a table of feeders.
+type loadUnit struct {
+	symbol    string
+	kilowatts float64
+}
+
+var kilowattUnit, megawattUnit = loadUnit{"kW", 1}, loadUnit{"MW", 1000}
+
+func (u loadUnit) formatLoad(kilowatts int64) string {
+	return strconv.FormatFloat(float64(kilowatts)/u.kilowatts, 'f', -1, 64)
+}
+
+// breakerColumn is an index of a row of feeders.
+const breakerColumn = 6
+
+func newEmptyFeederTable(unit loadUnit) webpage.Table {
+	return webpage.Table{ID: "feeder-table", Title: "Feeders", Columns: []string{
+		"Feeder", "Point", "Priority", "Nominal " + unit.symbol, "Measured " + unit.symbol, "Command", "Breaker", "Inhibit", "State",
+	}}
+}
 
 // NewFeederTable has a row for each feeder of one site.
 func NewFeederTable(list *client.FeederList) webpage.Table {
-	return webpage.Table{ID: "feeder-table", Title: "Feeders", Columns: feederColumns, Rows: listFeederRows("", list)}
+	table := newEmptyFeederTable(kilowattUnit)
+	table.Rows = listFeederRows("", list, kilowattUnit)
+	return table
 }
 
-func listFeederRows(namePrefix string, list *client.FeederList) (rows []webpage.Row) {
+func listFeederRows(namePrefix string, list *client.FeederList, unit loadUnit) (rows []webpage.Row) {
 	for _, feeder := range list.Feeders {
 		priority, measured := "exempt", "unknown"
 		if feeder.Priority != nil {
 			priority = fmt.Sprint(*feeder.Priority)
 		}
 		if feeder.MeasuredKilowatts != nil {
-			measured = fmt.Sprint(*feeder.MeasuredKilowatts)
+			measured = unit.formatLoad(*feeder.MeasuredKilowatts)
 		}
 		row := webpage.Row{Cells: []string{
-			namePrefix + feeder.Name, fmt.Sprint(feeder.Point), priority, fmt.Sprint(feeder.NominalKilowatts), measured,
+			namePrefix + feeder.Name, fmt.Sprint(feeder.Point), priority, unit.formatLoad(feeder.NominalKilowatts), measured,
 			string(feeder.Command), cmp.Or(string(feeder.Breaker), "unknown"), formatInhibit(list.IsInhibited, feeder.IsInhibited),
 			string(feeder.State),
 		}}
@@ -55,11 +77,15 @@ func formatInhibit(isSiteInhibited, isFeederInhibited bool) string {
 
 // NewFeederTables returns a table of the loads of sites, whose note has their sums, and one of their feeders.
 func NewFeederTables(sites []client.SiteFeeders) (loads, feeders webpage.Table) {
+	return newFeederTables(sites, kilowattUnit)
+}
+
+func newFeederTables(sites []client.SiteFeeders, unit loadUnit) (loads, feeders webpage.Table) {
 	loads = webpage.Table{
 		ID: "measured-site-table", Title: "Measured load",
 		Columns: []string{"Site", "Zone", "State", "Reported by", "Shed", "Stranded", "Available"},
 	}
-	feeders = NewFeederTable(new(client.FeederList))
+	feeders = newEmptyFeederTable(unit)
 	var shedKilowatts, strandedKilowatts int64
 	var unknownCount, unconfirmedCount int
 	for _, site := range sites {
@@ -74,7 +100,7 @@ func NewFeederTables(sites []client.SiteFeeders) (loads, feeders webpage.Table) 
 		}
 		shedKilowatts, strandedKilowatts = shedKilowatts+*site.ShedKilowatts, strandedKilowatts+*site.StrandedKilowatts
 		if site.FeederList != nil {
-			feeders.Rows = append(feeders.Rows, listFeederRows(label+": ", site.FeederList)...)
+			feeders.Rows = append(feeders.Rows, listFeederRows(label+": ", site.FeederList, unit)...)
 			unconfirmedCount += countUnconfirmedFeeders(site.FeederList)
 		}
 	}
@@ -108,7 +134,11 @@ func countUnconfirmedFeeders(list *client.FeederList) (count int) {
 
 // NewPageFeederTables is NewFeederTables within the limits of the page.
 func NewPageFeederTables(reply client.FleetFeeders) []webpage.Table {
-	loads, feeders := NewFeederTables(reply.Sites)
+	loads, feeders := newFeederTables(reply.Sites, megawattUnit)
+	// Open feeders and closed, inhibited ones have the same level, and the open ones must not be left out.
+	isClosed := func(row webpage.Row) bool { return row.Cells[breakerColumn] != string(client.BreakerOpen) }
+	openRows := slices.DeleteFunc(slices.Clone(feeders.Rows), isClosed)
+	feeders.Rows = append(openRows, slices.DeleteFunc(feeders.Rows, func(row webpage.Row) bool { return !isClosed(row) })...)
 	if reply.NextID != 0 {
 		loads.Note += fmt.Sprintf(" The sites from %d on are missing: select fewer, or run gridpact fleet --feeders.", reply.NextID)
 	}

@@ -51,7 +51,7 @@ func TestPageShowsMeasuredLoadAndFetchesFeeders(t *testing.T) {
 	page.clickElement("#fetch-feeders")
 	page.WaitForText("#feeders", "100 sites, 40 of them without a report: 100.0 MW shed and 30.0 MW stranded.",
 		"150 (Substation 0150)\tRegion 1\tmaintenance\twitness\t0 MW\t3.0 MW\tunknown",
-		"100 (Substation 0100): "+browsertest.Markup+"A\t0\t1\t2000\tunknown\topen\topen\tnone")
+		"100 (Substation 0100): "+browsertest.Markup+"A\t0\t1\t2\tunknown\topen\topen\tnone")
 }
 
 func TestClientFetchesTheFeedersOfAllSites(t *testing.T) {

@@ -8,6 +8,10 @@ interface Snapshot {
   holds: Table;
   zones: Table;
   sites: Table;
+  groups: Table;
+  slot: number;
+  order_kw: number | null;
+  group_states?: GroupState[];
   zone_names: string[];
   has_feeders: boolean;
   max_setpoint_kw: number;
@@ -18,5 +22,23 @@ interface Snapshot {
   command_problem: string;
 }
 
+interface GroupState { name: string; load_kw: number; level_kw?: number; order_count?: number }
+
+/** The fields of client.CommandResult that the page reads. */
+interface CommandReply {
+  slot: number;
+  not_armed_reason?: string;
+  groups?: { name: string; level_kw: number | null; missing_kw: number | null; orders: unknown[] }[];
+}
+
 /** An operator's command, with the texts of its confirmation. */
-interface Command { label: string; getEffect: () => string; method: string; path: string; body?: string }
+interface Command {
+  label: string;
+  getEffect: () => string;
+  method: string;
+  path: string;
+  body?: string;
+  isForGroup?: boolean;
+  /** Tells whether a later snapshot still has the command's effect. */
+  isInForce?: (snapshot: Snapshot, reply: CommandReply) => boolean;
+}

@@ -76,6 +76,9 @@ func ListFigures(fleet *client.Fleet) []webpage.Figure {
 	if fleet.Feeders != nil {
 		shedNote, unconfirmedNote = "pre-trip load of breakers that were last reported open", " of it at breakers that are opening"
 		strandedNote, availableNote = "possibly off, but unconfirmed or no longer ordered", "shed or not, without inhibited feeders"
+		if slot := fleet.Feeders.AvailableSlot; slot != 0 {
+			availableNote += "; as of " + webpage.FormatTimeOfDay(model.Slot(slot).GetStart())
+		}
 	}
 	if isPositive(fleet.UnconfirmedKilowatts) {
 		shortfallNote = formatMegawatts(fleet.UnconfirmedKilowatts) + unconfirmedNote

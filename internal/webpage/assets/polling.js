@@ -16,6 +16,18 @@ class ReplyError extends Error {
   }
 }
 
+/**
+ * Returns the cause of a failed request, without the browser's own wording.
+ * @param {unknown} failure
+ */
+function describeFailure(failure) {
+  const error = /** @type {Error} */ (failure);
+  if (error.name === "TimeoutError") {
+    return "the server has not answered in time";
+  }
+  return error instanceof TypeError && /fetch|network|load failed/i.test(error.message) ? "the connection to the server has failed" : error.message;
+}
+
 /** @type {string | null} The last value of the reply header Gridpact-Instance. */
 let lastInstance = null;
 
@@ -117,7 +129,7 @@ class Poller {
       }
     } catch (error) {
       clearTimeout(this.staleTimer);
-      this.setStaleReason(error instanceof ReplyError ? error.message : `no answer from the server (${/** @type {Error} */ (error).message})`);
+      this.setStaleReason(error instanceof ReplyError ? error.message : `no answer from the server (${describeFailure(error)})`);
     }
     this.isPolling = false;
     this.pollTimer = setTimeout(() => this.pollSnapshot(), path === this.page.getSnapshotPath() ? getRemainingMs(this.intervalMs) : 0);

@@ -24,12 +24,13 @@ async function fetchFeeders() {
     renderTables(getElement("feeders"), await requestJSON(`fleet/feeders?${encodeFilters()}`, {}, feederTimeoutMs));
     setText(result, `Asked at ${time} UTC. These two tables do not update.`);
   } catch (error) {
-    setText(result, `The request failed: ${/** @type {Error} */ (error).message}`);
+    setText(result, `The request failed: ${describeFailure(error)}`);
   }
   button.toggleAttribute("disabled", false);
 }
 
 const commands = new Commands();
+const groupCommands = new GroupCommands(commands);
 
 const poller = new Poller({
   getSnapshotPath() {
@@ -48,6 +49,7 @@ const poller = new Poller({
       renderTables(getElement("feeders"), []);
       setText(getElement("feeder-result"), "");
     }
+    groupCommands.setSnapshot(snapshot);
     commands.setSnapshot(snapshot);
   },
 
