@@ -47,9 +47,12 @@ type SiteOutput struct {
 	Armed     bool  `json:"armed"`
 	Valid     bool  `json:"valid"`
 	IsShadow  bool  `json:"shadow,omitzero"`
-	// Levels completes Kilowatts, or KeptKilowatts unless the controller ran. If AreLevelsUnknown, the record lacks them.
-	Levels           []GroupLevel `json:"levels,omitempty"`
-	AreLevelsUnknown bool         `json:"levels_unknown,omitzero"`
+	// Levels completes Kilowatts, or KeptKilowatts unless the controller ran.
+	Levels []GroupLevel `json:"levels,omitempty"`
+	// GroupKilowatts is what the levels add to that output.
+	GroupKilowatts int64 `json:"group_kw,omitzero"`
+	// AreLevelsUnknown is set if there can have been levels, which the record lacks.
+	AreLevelsUnknown bool `json:"levels_unknown,omitzero"`
 	// IsTimeUnverified is set if a clock that was never verified has dated this state, which can then belong to another time.
 	IsTimeUnverified bool `json:"time_unverified,omitzero"`
 	// Unless the controller ran, KeptKilowatts is the last output that its equipment saw, and KeptSlot its applied slot, or 0.

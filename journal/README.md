@@ -50,6 +50,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Changes of a share without a change of the output](shares-and-the-policy.md)
 - [Which client owns a source name](source-names.md)
 - [Load groups](load-groups.md)
+- [The interfaces of load groups](group-interfaces.md)
 - [Shedding whole feeders](feeders.md)
 - [The register of inhibits](inhibit-register.md)
 - [Rows for absent sites](absent-site-rows.md)

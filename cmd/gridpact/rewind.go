@@ -137,7 +137,7 @@ func formatRewindReport(report storage.RewindReport) string {
 		text += fmt.Sprintf("\nThe horizon was %s.", formatSlotStart(int64(report.PreviousHorizon)))
 	}
 	if report.Output.Present {
-		text += fmt.Sprintf("\nKept the output of %d kW and its holds.", report.Output.Kilowatts)
+		text += fmt.Sprintf("\nKept the output of %d kW and its holds. Any orders of load groups are kept besides.", report.Output.Kilowatts)
 	}
 	if report.Corruption != nil {
 		text += fmt.Sprintf("\nVotes may be missing; check the disk: %v", report.Corruption)

@@ -152,3 +152,15 @@ func BenchmarkGroupReads(b *testing.B) {
 		}
 	}
 }
+
+func TestOnlyARaiseNeedsLessThanTheRoleAdmin(t *testing.T) {
+	f, _ := startTokenFixture(t, "prometheus read", "scada propose")
+	f.backend.SetGroups(nil)
+	for _, verb := range []string{"order", "release", "test"} {
+		f.assertError(f.sendRequest(http.MethodPost, "/v1/groups/North/"+verb, `{"kw":1}`, getAuthorization("scada")), http.StatusForbidden, "role admin")
+	}
+	const path = "/v1/groups/North/Pocket/raise"
+	f.assertError(f.sendRequest(http.MethodPost, path, `{"kw":1}`, getAuthorization("prometheus")), http.StatusForbidden, "role propose")
+	testutil.RequireEqual(t, "status", f.sendRequest(http.MethodPost, path, `{"kw":1}`, getAuthorization("scada")).statusCode, http.StatusOK)
+	testutil.RequireEqual(t, "command count", len(f.backend.ListCommands()), 1)
+}

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/config"
@@ -27,6 +28,8 @@ type Configuration struct {
 	uncertainFromSlot model.Slot
 	// KeyOverrides holds the public keys of Content that the cluster file has replaced or revoked.
 	KeyOverrides config.KeyOverrides
+	// lastShare, unless nil, caches the last result of getSiteShare.
+	lastShare *atomic.Pointer[siteShare]
 }
 
 // NewConfiguration returns the view of controller id on record.
@@ -41,7 +44,10 @@ func NewConfiguration(id model.NodeID, record *model.Configuration) (*Configurat
 // NewDecodedConfiguration is NewConfiguration for a caller that has the result of config.Decode.
 func NewDecodedConfiguration(id model.NodeID, record *model.Configuration, content *config.Config) *Configuration {
 	names, zoneNames := content.ListNames()
-	return &Configuration{ID: id, Cluster: record.Cluster, Names: names, ZoneNames: zoneNames, Record: record, Content: content}
+	return &Configuration{
+		ID: id, Cluster: record.Cluster, Names: names, ZoneNames: zoneNames, Record: record, Content: content,
+		lastShare: new(atomic.Pointer[siteShare]),
+	}
 }
 
 // GetName returns "" for a controller that has no name or no entry.

@@ -29,9 +29,32 @@ func (c *Configuration) NewOutput(actuation model.Actuation, at time.Duration) O
 	cluster := &c.GetOutputConfiguration(actuation).Cluster
 	output := Output{Actuation: actuation, At: at, IsShadow: cluster.Policy.IsShadow}
 	output.EquipmentKilowatts = shares.GetEquipmentKilowatts(cluster, actuation.Kilowatts)
-	output.IntendedShareKilowatts, output.HasShare = shares.GetSiteShare(cluster, c.ID, actuation.GetOutput())
+	output.IntendedShareKilowatts, output.HasShare = c.getSiteShare(cluster, actuation.GetOutput())
 	output.ShareKilowatts = shares.GetEquipmentKilowatts(cluster, output.IntendedShareKilowatts)
 	return output
+}
+
+// siteShare is the share of a site in one output.
+type siteShare struct {
+	cluster   *model.Cluster
+	output    model.Output
+	kilowatts uint32
+	hasShare  bool
+}
+
+// getSiteShare caches a share with levels, whose division visits the sites of all ordered groups. Every read of
+// equipment needs it, and so does the event loop at each change of a flag.
+func (c *Configuration) getSiteShare(cluster *model.Cluster, output model.Output) (kilowatts uint32, hasShare bool) {
+	if output.Levels == "" || c.lastShare == nil {
+		return shares.GetSiteShare(cluster, c.ID, output)
+	}
+	share := c.lastShare.Load()
+	if share == nil || share.cluster != cluster || share.output != output {
+		share = &siteShare{cluster: cluster, output: output}
+		share.kilowatts, share.hasShare = shares.GetSiteShare(cluster, c.ID, output)
+		c.lastShare.Store(share)
+	}
+	return share.kilowatts, share.hasShare
 }
 
 // WatchChanges returns a channel that holds a signal after each change of the output, its flags or a feeder's command.

@@ -12,6 +12,7 @@ import (
 	"github.com/mistral-grid/gridpact/client"
 	"github.com/mistral-grid/gridpact/internal/backend"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 )
 
 const absent = -1
@@ -40,6 +41,7 @@ func NewHistory(configuration *backend.Configuration, first, last model.Slot, re
 		if inForce, _ := configuration.GetSlotConfiguration(span.Slot); span.State == model.RunStateRunning || !span.IsShadow {
 			output := &history.Outputs[index].SiteOutput
 			output.Levels = backend.ConvertLevels(&inForce.Cluster, span.Levels)
+			output.GroupKilowatts = shares.SumOutput(&inForce.Cluster, model.Output{Levels: span.Levels})
 			output.AreLevelsUnknown = span.AreLevelsUnknown && len(inForce.Cluster.Policy.Groups) > 0
 		}
 	}

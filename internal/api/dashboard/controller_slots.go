@@ -51,8 +51,8 @@ func convertSlot(record *client.Slot) webpage.Slot {
 		SetpointKilowatts: record.SetpointKilowatts, KnownDepth: record.KnownDepth, Rounds: max(record.Round, record.Counts.Rounds),
 		Calls: record.Counts.Calls, Datagrams: record.Counts.Datagrams,
 	}
-	if output := record.SiteOutput; isInService(output) {
-		if slot.OutputKilowatts = &output.Kilowatts; output.IsShadow {
+	if output := record.SiteOutput; isInService(output) && !output.AreLevelsUnknown {
+		if slot.OutputKilowatts = new(output.Kilowatts + output.GroupKilowatts); output.IsShadow {
 			slot.OutputKilowatts = new(int64(0))
 		}
 	}

@@ -21,6 +21,8 @@ var inoperableCauses = map[client.InoperableReason]string{
 // DescribeInoperableReason returns a clause about a site.
 func DescribeInoperableReason(reason client.InoperableReason) string { return inoperableCauses[reason] }
 
+func nameSite(site client.Site) string { return fmt.Sprintf("%s (site %d)", site.Name, site.ID) }
+
 // joinLabels takes the labels of at least the first maxNamedItems of itemCount items.
 func joinLabels(labels []string, itemCount int) string {
 	labels = labels[:min(len(labels), maxNamedItems)]
@@ -31,8 +33,9 @@ func joinLabels(labels []string, itemCount int) string {
 	return text + "."
 }
 
-// listAttentionNotices names the sites and groups with a problem, also while the others cover the output.
-func listAttentionNotices(content *Content) (notices []webpage.Notice) {
+// listPageNotices puts the names of the sites and groups with a problem before ListNotices, also while the others cover the output.
+func listPageNotices(content *Content) (notices []webpage.Notice) {
+	fleet := content.Fleet
 	addNotice := func(level webpage.Level, title string, labels []string, itemCount int) {
 		if len(labels) > 0 {
 			notices = append(notices, webpage.Notice{Level: level, Title: title, Text: joinLabels(labels, itemCount)})
@@ -47,7 +50,7 @@ func listAttentionNotices(content *Content) (notices []webpage.Notice) {
 	addNotice(webpage.LevelAlarm, "Missing in groups:", shortGroups, len(shortGroups))
 	labelsByState := map[client.SiteState][]string{}
 	for _, site := range content.AbsentSites {
-		labelsByState[site.State] = append(labelsByState[site.State], formatSiteLabel(site.Site))
+		labelsByState[site.State] = append(labelsByState[site.State], nameSite(site.Site))
 	}
 	addState := func(level webpage.Level, title string, state client.SiteState) {
 		addNotice(level, title, labelsByState[state], len(labelsByState[state]))
@@ -55,12 +58,15 @@ func listAttentionNotices(content *Content) (notices []webpage.Notice) {
 	addState(webpage.LevelAlarm, "Down or cut off:", client.SiteDown)
 	addState(webpage.LevelAlarm, "Fenced:", client.SiteFenced)
 	addState(webpage.LevelWarning, "In maintenance:", client.SiteMaintenance)
-	if feeders := content.Fleet.Feeders; feeders != nil && content.Fleet.NotArmedReason == "" {
+	if feeders := fleet.Feeders; feeders != nil && len(feeders.Inoperable) > 0 && fleet.NotArmedReason == "" {
 		var labels []string
 		for _, site := range feeders.Inoperable {
-			labels = append(labels, fmt.Sprintf("%s: %s", formatSiteLabel(site.Site), DescribeInoperableReason(site.Reason)))
+			labels = append(labels, fmt.Sprintf("%s: %s", nameSite(site.Site), DescribeInoperableReason(site.Reason)))
 		}
 		addNotice(webpage.LevelWarning, "Inhibited or inoperable:", labels, feeders.InoperableSiteCount)
+		// The general notice would only repeat their number.
+		feeders = new(*feeders)
+		feeders.InoperableSiteCount, fleet.Feeders = 0, feeders
 	}
-	return notices
+	return append(notices, ListNotices(&fleet)...)
 }

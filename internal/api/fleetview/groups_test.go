@@ -40,7 +40,7 @@ func TestPageShowsOrdersAndReleasesGroups(t *testing.T) {
 	controller := newGroupBackend()
 	page := fleetPage{browsertest.OpenDocument(t, startServer(t, controller, ""), "fleet")}
 	page.WaitForText("#figures", "Ordered\n20.0 MW", "Shed\n15.0 MW")
-	page.WaitForText("#notices", "Missing in groups: 5.0 MW in North.", "Down or cut off: 0 (A).")
+	page.WaitForText("#notices", "Missing in groups: 5.0 MW in North.", "Down or cut off: A (site 0).")
 	page.WaitForText("#groups", "North\t20.0 MW\t15.0 MW\t5.0 MW\t0 MW\t40.0 MW\t1 of 2\t20.0 MW until a release",
 		"all (60.0 MW) from 2027-01-15T09:00:00Z until 2027-01-15T12:00:00Z")
 	page.requireOnFirstScreen("#groups")
@@ -65,7 +65,7 @@ func TestPageShowsOrdersAndReleasesGroups(t *testing.T) {
 	page.setField("group-amount", "5")
 	runCommand("#lower-group", "Lower North to 5 MW")
 	runCommand("#release-group", "Release North")
-	runCommand("#release", "Release all")
+	runCommand("#release", "Release all but groups")
 	page.WaitForText("#command-result.warning", "These groups remain ordered: North, South.")
 	source, north := model.Source{Interface: model.InterfaceHTTP, Name: "local"}, model.NewGroupSet(backendtest.NorthID)
 	testutil.RequireEqual(t, "commands", controller.ListCommands(), []model.Command{
@@ -95,8 +95,8 @@ func TestFirstScreenNamesAbsentAndInhibitedSites(t *testing.T) {
 		totals.AvailableSlot, totals.Inoperable = backendtest.CurrentSlot-60, model.NewInoperableSites(7, model.InoperableInhibited)
 	})
 	page := openFleetPage(t, startServer(t, controller, ""))
-	page.WaitForText("#notices", "Down or cut off: 153 (Substation 0153),", "and 239 more.", "In maintenance: 150 (Substation 0150),",
-		"7 (Substation 0007): all of its feeders are inhibited", "2 breakers did not open")
+	page.WaitForText("#notices", "Down or cut off: Substation 0153 (site 153),", "and 239 more.", "In maintenance: Substation 0150 (site 150),",
+		"Substation 0007 (site 7): all of its feeders are inhibited", "2 breakers did not open")
 	page.requireOnFirstScreen("#notices")
 	page.WaitForText("#figures", "as of 07:59:45 UTC")
 	page.WaitForText("#requests", "Order of 5,000.0 MW")

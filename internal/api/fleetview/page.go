@@ -75,7 +75,7 @@ type Content struct {
 func NewSnapshot(content *Content, cluster *model.Cluster) Snapshot {
 	fleet, holds := &content.Fleet, dashboard.NewHoldTableInUnit(&content.Status, formatLoad)
 	snapshot := Snapshot{
-		Title: "Fleet", Notices: append(listAttentionNotices(content), ListNotices(fleet)...), OrderKilowatts: fleet.OrderKilowatts,
+		Title: "Fleet", Notices: listPageNotices(content), OrderKilowatts: fleet.OrderKilowatts,
 		Figures: ListFigures(fleet), HasFeeders: fleet.Feeders != nil,
 		Subtitle: fmt.Sprintf("as %s (controller %d) knows it at %s",
 			fleet.Controller.Name, fleet.Controller.ID, webpage.FormatTimeOfDay(model.Slot(fleet.Slot).GetStart())),

@@ -85,7 +85,7 @@ class Commands {
       this.prepareOrder();
     };
     getElement("release").onclick = () => this.requestConfirmation({
-      label: "Release all", method: "POST", path: "v1/release",
+      label: this.getReleaseLabel(), method: "POST", path: "v1/release",
       getEffect: () => "This ends the order, and every hold and standing proposal. A source that proposes again sheds load again."
         + (this.snapshot.group_states ? " It ends no order of a group." : ""),
       isInForce: (snapshot) => snapshot.order_kw === null,
@@ -102,6 +102,7 @@ class Commands {
     const problem = snapshot.command_problem;
     this.snapshot = snapshot;
     this.controls.hidden = problem !== "";
+    setText(getElement("release"), `${this.getReleaseLabel()}…`);
     getElement("command-problem").hidden = problem === "";
     setText(getElement("command-problem"), `Not available: ${problem}.`);
     this.renderConfirmation();
@@ -110,6 +111,10 @@ class Commands {
       showResult("", `${decided.prefix} decided in slot ${decided.reply.slot}, but no longer in force.`);
       this.decided = null;
     }
+  }
+
+  getReleaseLabel() {
+    return this.snapshot.group_states ? "Release all but groups" : "Release all";
   }
 
   /** @param {string} text why an input is invalid */
