@@ -77,6 +77,27 @@ Each of the sites' four statements is needed: without the drop, 267 of 300 histo
 - **A site that was removed while absent went on counting as off,** because the set of absent sites had not changed.
 - **Windows that were decided after a site's unlisting stranded load there.** Only a slot that lists a site can move its breakers.
 
+## Restarts in a steady order
+
+A model tester found on real processes that a dead site's 10 MW were shed again after a restart of the cluster, if the keeper started 3 s late. Other restarts left up to 7 MW
+of stranded load that was in service.
+
+- **Cause.** Each step of a row subtracted a bound for the returned sites: 150% of their nominal load without a statement, and their whole statement even if they had only restarted and never had a row.
+  After a restart, rows merge and get the full window, so those bounds were large. The difference to an estimate by nominal load then became stranded.
+- **Why the campaign missed it.** It ran such restarts, but its audit accepts any missing load while a site is shown as unknown, and every restart shows one. No rule bounded the stranded load from above.
+  It now has runs in which no breaker moves during a fault, with `require_absent_load` and such a rule.
+- **Fix.** The total gives a second, independent bound, and the better one applies. It needs one more statement, the earlier drop: without it, 190 of the model's 300 histories count too much.
+- **Rejected.** Narrow windows for merged rows: a lagging register can lack the window of a site. A keeper that waits until it is current: only the keeper writes the register.
+
+| Simulated steady orders | Runs | Too little counted | Too much stranded |
+|---|---|---|---|
+| Before | 200 | 31 | 42 |
+| With the lower bound | 200 | 4 | 5 |
+| With both bounds, and a minimum hold | 400 | 0 | 0 |
+
+The four remaining runs of the second row had a surplus closing just as sites stopped. That is no steady order, so the minimum hold keeps such a surplus.
+The model's shares rose from 92 to 100% under a constant window, from 90 to 93% with crews, and from 84 to 100% with a lagging register.
+
 ## What it costs
 
 - A site that returns without its disk cannot tell its shed feeders from trips. They are stranded, and others replace them: 32 MW off for an order of 16 MW. An exempt one is in no total.
@@ -88,7 +109,7 @@ Each of the sites' four statements is needed: without the drop, 267 of 300 histo
 
 The campaign's failures at that time were [not those of the rows](wrong-feeder-loads.md).
 
-- The audit accepts a missing load whenever a site is shown as unknown, unless `require_absent_load` is set. The campaign does not set it.
+- The audit accepts a missing load whenever a site is shown as unknown, unless `require_absent_load` is set. Only the campaign's steady orders set it.
 - The totals can still stand still under an outage in each slot (FT1).
 - Rises while the register holds rows, and the bad day's scenarios with feeders, have not been measured.
 

@@ -109,7 +109,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		return runScenarios(ctx, options, addAcceptorTimeouts(generateEdgeScenario))
 	}
 	if options.TargetsFeeders {
-		return runScenarios(ctx, options, addAcceptorTimeouts(generateFeederScenario))
+		return runScenarios(ctx, options, addAcceptorTimeouts(generateFeederCampaignScenario))
 	}
 	if options.AddsFieldConditions {
 		return runScenarios(ctx, options, addAcceptorTimeouts(generateFieldScenario))

@@ -15,7 +15,8 @@ const coverageTime = 6 * time.Second
 
 // Auditor checks one sample for each slot. The zero value is ready.
 type Auditor struct {
-	// CountsAbsentSites requires the totals to count the off load of absent sites even if they show some as unknown.
+	// CountsAbsentSites requires the totals to count the off load of absent sites even if they show some as unknown,
+	// and to show no more load as stranded than is off.
 	CountsAbsentSites bool
 
 	// sample is the newest one, without Applied and Sites.
@@ -61,6 +62,7 @@ var rules = []func(*Auditor) string{
 	(*Auditor).checkCoverage, (*Auditor).checkRestoration, (*Auditor).checkTurns,
 	(*Auditor).checkLockouts, (*Auditor).checkPendingLoad, (*Auditor).checkReplacedLoad, (*Auditor).checkHiddenLoad,
 	(*Auditor).checkSurplus, (*Auditor).checkPriorities, (*Auditor).checkRotation, (*Auditor).checkHunting,
+	(*Auditor).checkStrandedLoad,
 }
 
 // CheckSample describes the first problem that sample shows, or returns "".

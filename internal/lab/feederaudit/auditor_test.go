@@ -417,3 +417,12 @@ func TestSelectionIsEconomical(t *testing.T) {
 		}, "told to open 3 times"},
 	})
 }
+
+func TestStrandedLoadMustBeOff(t *testing.T) {
+	runCases(t, map[string]auditCase{
+		"load in service": {func(f *fixture) {
+			f.auditor.CountsAbsentSites, f.Totals.StrandedKilowatts = true, 1
+		}, "20001 kW as shed or stranded"},
+		"exact totals": {func(f *fixture) { f.auditor.CountsAbsentSites = true }, ""},
+	})
+}

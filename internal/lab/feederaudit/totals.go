@@ -180,3 +180,22 @@ func (a *Auditor) checkHiddenLoad() string {
 			offKilowatts)
 	})
 }
+
+// checkStrandedLoad requires that the totals show no load as stranded that is in service, or also counted as shed.
+// That is an estimate for a site that fails while breakers move, so the rule needs CountsAbsentSites.
+func (a *Auditor) checkStrandedLoad() string {
+	return a.checkTotals(func(totals *model.FeederTotals) string {
+		var kilowatts int64
+		for _, f := range a.feeders {
+			since := a.getOldestReportTime(totals, f.site)
+			if f.IsOpen || f.MovedAt >= since || f.countableAt >= since || f.pendingAt >= since {
+				kilowatts += a.getMaxKilowatts(f)
+			}
+		}
+		sum := totals.ShedKilowatts + totals.StrandedKilowatts
+		if !a.CountsAbsentSites || sum <= kilowatts {
+			return ""
+		}
+		return fmt.Sprintf("the totals have %d kW as shed or stranded, but at most %d kW are off", sum, kilowatts)
+	})
+}

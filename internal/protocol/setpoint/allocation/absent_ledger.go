@@ -207,13 +207,15 @@ func (l *AbsentLedger) deriveRows(input *LedgerInput) {
 		lost = l.loadRows(input)
 	}
 	rows, rowSites := l.rows, listRowSites(l.rows)
+	strandedKilowatts := sumRows(rows, base.decision.State).StrandedKilowatts + lost.strandedKilowatts
 	missingRow := l.computeMissingRow(input, input.Absent.Subtract(base.absent).Subtract(rowSites), lost)
 	if returned := rowSites.Subtract(input.Absent); hasStatements {
 		rows = fleet.dropStatedSites(rows, returned, change.ReturnedKilowatts)
 	} else {
 		rows = fleet.dropUnstatedSites(rows, returned)
 	}
-	l.rows, l.isCurrent = sortRows(fleet.strandRemovedSites(append(rows, missingRow...))), true
+	rows = l.reconcileRows(input, append(rows, missingRow...), strandedKilowatts)
+	l.rows, l.isCurrent = sortRows(fleet.strandRemovedSites(rows)), true
 }
 
 // ReplaceOwnRow takes the row that a running, unlisted site has stated for itself.

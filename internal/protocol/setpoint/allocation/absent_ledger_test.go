@@ -162,10 +162,10 @@ func TestRowsNeverExceedTheTrueOffLoad(t *testing.T) {
 		configure         func(*ledgerRun)
 		minCountedPercent int64
 	}{
-		"constant window":   {func(*ledgerRun) {}, 90},
-		"crews":             {func(r *ledgerRun) { r.crewPercent = 3 }, 85},
+		"constant window":   {func(*ledgerRun) {}, 100},
+		"crews":             {func(r *ledgerRun) { r.crewPercent = 3 }, 90},
 		"moving window":     {func(r *ledgerRun) { r.movePercent = 20 }, 70},
-		"lagging register":  {func(r *ledgerRun) { r.gapPercent = 10 }, 80},
+		"lagging register":  {func(r *ledgerRun) { r.gapPercent = 10 }, 100},
 		"all faults":        {func(r *ledgerRun) { r.movePercent, r.lossPercent, r.gapPercent = 20, 10, 10 }, 50},
 		"lost certificates": {func(r *ledgerRun) { r.movePercent, r.lossPercent = 20, 10 }, 60},
 	} {
@@ -181,6 +181,7 @@ func TestRowsNeverExceedTheTrueOffLoad(t *testing.T) {
 func TestRowsExceedTheTrueOffLoadWithoutTheSitesStatements(t *testing.T) {
 	for name, editSum := range map[string]func(*Report){
 		"drop":          func(sum *Report) { sum.Change.DropKilowatts = 0 },
+		"earlier drop":  func(sum *Report) { sum.Change.EarlierDropKilowatts = 0 },
 		"returned load": func(sum *Report) { sum.Change.ReturnedKilowatts = 0 },
 		"lowest age":    func(sum *Report) { sum.Change.MinBaseAgeSlots = 1000 },
 		"highest age":   func(sum *Report) { sum.Change.MaxBaseAgeSlots = 0 },

@@ -11,7 +11,10 @@ import (
 type SiteChange struct {
 	// DropKilowatts is the highest off load since that certificate, less the present one.
 	DropKilowatts int64
-	// GainKilowatts is that highest load, less the one in the certificate. It is stated only if sites have left since.
+	// EarlierDropKilowatts is the further load that an older total can have for the site: one from before its absence,
+	// or of the last dropMemorySlots. It is stated only while sites are absent.
+	EarlierDropKilowatts int64
+	// GainKilowatts is the highest off load since that certificate, less the one in the certificate. It is stated only if sites have left since.
 	GainKilowatts int64
 	// MaxBaseAgeSlots is the highest age of that certificate among the sites with a gain. MinBaseAgeSlots is the lowest
 	// one among the sites with a recent drop or another roster, or 0. They show whether sites and acceptor have missed
@@ -23,6 +26,7 @@ type SiteChange struct {
 
 func (c *SiteChange) addChange(other SiteChange) {
 	c.DropKilowatts += other.DropKilowatts
+	c.EarlierDropKilowatts += other.EarlierDropKilowatts
 	c.GainKilowatts += other.GainKilowatts
 	c.MaxBaseAgeSlots = max(c.MaxBaseAgeSlots, other.MaxBaseAgeSlots)
 	if c.MinBaseAgeSlots == 0 || other.MinBaseAgeSlots != 0 && other.MinBaseAgeSlots < c.MinBaseAgeSlots {
@@ -43,6 +47,8 @@ const (
 type offStatement struct {
 	slot      model.Slot
 	kilowatts int64
+	// peakKilowatts is the result of GetPeakKilowatts at that time.
+	peakKilowatts int64
 }
 
 // ChangeTracker computes the SiteChange of one site.
@@ -92,13 +98,13 @@ func (t *ChangeTracker) GetPeakKilowatts(fleet *Fleet) int64 {
 
 // StateChange records offKilowatts as the site's report for decision, whose roster lacks the sites absent.
 func (t *ChangeTracker) StateChange(fleet *Fleet, decision Decision, absent model.NodeSet, offKilowatts int64) SiteChange {
-	t.statements = t.statements[max(len(t.statements)+1-maxStatementCount, 0):]
-	t.statements = append(t.statements, offStatement{decision.Slot, offKilowatts})
 	var change SiteChange
 	if t.absentSlot != 0 && !t.isPeakUnknown && fleet.HasFeeders(t.site) {
 		change.ReturnedCount, change.ReturnedKilowatts = 1, t.rowKilowatts
 	}
 	t.peakKilowatts, t.rowKilowatts = max(t.peakKilowatts, offKilowatts), max(t.rowKilowatts, offKilowatts)
+	t.statements = t.statements[max(len(t.statements)+1-maxStatementCount, 0):]
+	t.statements = append(t.statements, offStatement{decision.Slot, offKilowatts, t.GetPeakKilowatts(fleet)})
 	peakKilowatts := t.peakKilowatts
 	if t.baseAbsent.Contains(t.site) {
 		peakKilowatts = t.findPeakSince(t.base.slot)
@@ -106,6 +112,11 @@ func (t *ChangeTracker) StateChange(fleet *Fleet, decision Decision, absent mode
 		peakKilowatts = max(peakKilowatts, fleet.GetMaxOffKilowatts(model.NodeSet{t.site}, decision.Window))
 	}
 	change.DropKilowatts = peakKilowatts - offKilowatts
+	for _, stated := range t.statements {
+		if len(absent) > 0 && decision.hasWindow() && stated.slot >= decision.Slot-dropMemorySlots {
+			change.EarlierDropKilowatts = max(change.EarlierDropKilowatts, stated.peakKilowatts-peakKilowatts)
+		}
+	}
 	ageSlots := int64(decision.Slot - t.base.slot)
 	if t.base.slot == 0 || ageSlots <= 0 {
 		return change
