@@ -144,7 +144,9 @@ func (c *Client) RunGroupTestOrder(ctx context.Context, names []string, amount A
 	return requestJSON[TestOrderResult](ctx, cmp.Or(c.commandClient, c), http.MethodPost, path, body)
 }
 
-func (c *Client) executeGroupCommand(ctx context.Context, names []string, verb string, terms any) (CommandResult, error) {
+func (c *Client) executeGroupCommand(
+	ctx context.Context, names []string, verb string, terms any,
+) (CommandResult, error) {
 	path, body, err := encodeGroupCommand(names, verb, terms)
 	if err != nil {
 		return CommandResult{}, err
@@ -155,7 +157,8 @@ func (c *Client) executeGroupCommand(ctx context.Context, names []string, verb s
 func encodeGroupCommand(names []string, verb string, terms any) (path string, body []byte, err error) {
 	// A server would remove such a segment from the path.
 	if len(names) == 0 || slices.ContainsFunc(names, func(name string) bool { return strings.Trim(name, ".") == "" }) {
-		return "", nil, fmt.Errorf("groups=%q, expected at least one name, and none that is empty or has only dots", names)
+		return "", nil, fmt.Errorf("groups=%q, expected at least one name, and none that is empty or has only dots",
+			names)
 	}
 	body, err = json.Marshal(terms)
 	return "/v1/groups/" + url.PathEscape(strings.Join(names, ",")) + "/" + verb, body, err

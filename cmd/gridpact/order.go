@@ -40,11 +40,13 @@ func newOrderCommand() *cobra.Command {
 	set.StringArrayVar(&flags.groupLists, "group", nil, "order each of the groups `A,B` (default: the whole cluster)")
 	set.StringVar(&flags.from, "from", "", "start of an order for groups: a local `TIME` such as 16:00 (today) or "+
 		"2027-01-06T16:00, or with an offset, 2027-01-06T16:00+01:00 (default: now)")
-	set.StringVar(&flags.until, "until", "", "end of an order for groups; a `TIME` without a date is on the day of the start")
+	set.StringVar(&flags.until, "until", "",
+		"end of an order for groups; a `TIME` without a date is on the day of the start")
 	set.DurationVar(&flags.duration, "for", 0, "duration of the order, such as 90s or 3h (default: until a release)")
 	set.Int64Var(&flags.slotCount, "slot-count", 0, "the same as a number of 250 ms slots")
 	set.BoolVar(&flags.isForced, "force", false, "order a group although at least half of its sites are absent")
-	set.BoolVar(&flags.isTest, "test", false, "shed nothing, and report which sites the order reaches; fails unless all would act")
+	set.BoolVar(&flags.isTest, "test", false,
+		"shed nothing, and report which sites the order reaches; fails unless all would act")
 	command.MarkFlagsMutuallyExclusive("test", "slot-count", "for", "until")
 	command.MarkFlagsMutuallyExclusive("test", "from")
 	return configureClientCommand(command, func(controller *client.Client, printsJSON bool) error {
@@ -67,9 +69,11 @@ func (f *orderFlags) parseOrder(command *cobra.Command, hasGroups bool) (order c
 	isSet := command.Flags().Changed
 	switch {
 	case !hasGroups && (isSet("from") || isSet("until") || f.isForced):
-		return order, errors.New("--from, --until and --force need --group; to schedule the whole cluster, declare a group with all sites")
+		return order, errors.New("--from, --until and --force need --group; to schedule the whole cluster, declare " +
+			"a group with all sites")
 	case isSet("slot-count") && f.slotCount == 0:
-		return order, errors.New("--slot-count=0, expected at least 1; omit it for an order that stands until a release")
+		return order, errors.New("--slot-count=0, expected at least 1; omit it for an order that stands until a " +
+			"release")
 	case isSet("for") && f.duration < model.SlotDuration:
 		return order, fmt.Errorf("--for=%v, expected at least %v; omit it for an order that stands until a release",
 			f.duration, model.SlotDuration)
@@ -88,7 +92,9 @@ func (f *orderFlags) parseOrder(command *cobra.Command, hasGroups bool) (order c
 	return order, err
 }
 
-func orderGrid(command *cobra.Command, controller *client.Client, order client.GroupRequest, isTest, printsJSON bool) error {
+func orderGrid(
+	command *cobra.Command, controller *client.Client, order client.GroupRequest, isTest, printsJSON bool,
+) error {
 	kilowatts, err := convertGridAmount(command, controller, order.Amount)
 	if err != nil {
 		return err
@@ -111,7 +117,9 @@ func orderGrid(command *cobra.Command, controller *client.Client, order client.G
 }
 
 // convertGridAmount reads the cluster's load for an amount that refers to it.
-func convertGridAmount(command *cobra.Command, controller *client.Client, amount client.Amount) (kilowatts int64, err error) {
+func convertGridAmount(
+	command *cobra.Command, controller *client.Client, amount client.Amount,
+) (kilowatts int64, err error) {
 	if amount.Kilowatts != nil {
 		return *amount.Kilowatts, nil
 	}
@@ -120,15 +128,19 @@ func convertGridAmount(command *cobra.Command, controller *client.Client, amount
 	case err != nil:
 		return 0, fmt.Errorf("the command was not sent: %w", err)
 	case list.LoadKilowatts == 0:
-		return 0, newUsageError(fmt.Errorf("AMOUNT=%v, expected kW or MW, because the cluster declares no sheddable load", amount))
+		return 0, newUsageError(fmt.Errorf("AMOUNT=%v, expected kW or MW, because the cluster declares no sheddable "+
+			"load", amount))
 	case amount.IsAll:
 		return list.LoadKilowatts, nil
 	}
-	fraction := model.Amount{Unit: model.UnitBasisPoints, Value: uint32(math.Round(*amount.Percent * model.BasisPointsPerPercent))}
+	fraction := model.Amount{Unit: model.UnitBasisPoints,
+		Value: uint32(math.Round(*amount.Percent * model.BasisPointsPerPercent))}
 	return int64(fraction.ConvertToKilowatts(uint32(min(list.LoadKilowatts, model.MaxKilowatts)))), nil
 }
 
-func orderGroups(command *cobra.Command, controller *client.Client, names []string, order client.GroupRequest, printsJSON bool) error {
+func orderGroups(
+	command *cobra.Command, controller *client.Client, names []string, order client.GroupRequest, printsJSON bool,
+) error {
 	result, err := controller.OrderGroups(command.Context(), names, order)
 	if err != nil {
 		return err
@@ -147,6 +159,7 @@ func orderGroups(command *cobra.Command, controller *client.Client, names []stri
 	if from == nil && duration > 0 {
 		period = fmt.Sprint("for ", duration)
 	}
-	text := fmt.Sprintf("%s %v for %s in slot %d, %s.", verb, order.Amount, describeGroupNames(names), result.Slot, period)
+	text := fmt.Sprintf("%s %v for %s in slot %d, %s.", verb, order.Amount, describeGroupNames(names), result.Slot,
+		period)
 	return printCommandResult(command, printsJSON, result, text)
 }

@@ -17,7 +17,8 @@ import (
 
 var (
 	amountPattern = regexp.MustCompile(`(?i)^(\d{1,12})(?:[.,](\d{1,12}))?[\s\p{Zs}]*(kW|MW|GW|%)$`)
-	// ambiguousPattern matches a number whose separator is a decimal mark in one locale, and groups thousands in another.
+	// ambiguousPattern matches a number whose separator is a decimal mark in one locale, and groups thousands in
+	// another.
 	ambiguousPattern = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}\D`)
 	// unitFactors converts to kW, or to basis points.
 	unitFactors = map[string]int64{"kw": 1, "mw": 1e3, "gw": 1e6, "%": model.BasisPointsPerPercent}
@@ -33,9 +34,11 @@ func parseAmount(name, text string) (client.Amount, error) {
 	case strings.EqualFold(text, "all"):
 		return client.Amount{IsAll: true}, nil
 	case parts == nil:
-		return client.Amount{}, fmt.Errorf("%s=%.40q, expected an integer of kW without separators, or such as 40MW, 10%% or all", name, text)
+		return client.Amount{}, fmt.Errorf("%s=%.40q, expected an integer of kW without separators, or such as "+
+			"40MW, 10%% or all", name, text)
 	case ambiguousPattern.MatchString(text):
-		return client.Amount{}, fmt.Errorf("%s=%q is ambiguous, because its separator can be a decimal mark or group thousands; "+
+		return client.Amount{}, fmt.Errorf("%s=%q is ambiguous, because its separator can be a decimal mark or "+
+			"group thousands; "+
 			"state it in kW without a separator", name, text)
 	}
 	unit := strings.ToLower(parts[3])
@@ -103,13 +106,15 @@ func parseScheduleTime(flagName, text string, reference time.Time) (time.Time, e
 			}
 		}
 	}
-	return time.Time{}, fmt.Errorf("%s=%.60q, expected a time such as 16:00, 2027-01-06T16:00 or 2027-01-06T16:00+01:00", flagName, text)
+	return time.Time{}, fmt.Errorf("%s=%.60q, expected a time such as 16:00, 2027-01-06T16:00 or "+
+		"2027-01-06T16:00+01:00", flagName, text)
 }
 
 // resolveLocalTime returns the only instant at which a clock in location shows the fields of wall, which is in UTC.
 func resolveLocalTime(wall time.Time, location *time.Location) (time.Time, error) {
 	// Package time silently uses UTC for a zone that it cannot load.
-	if zone := strings.TrimPrefix(os.Getenv("TZ"), ":"); location.String() == "UTC" && !slices.Contains([]string{"", "UTC", "UTC0"}, zone) {
+	if zone := strings.TrimPrefix(os.Getenv("TZ"), ":"); location.String() == "UTC" &&
+		!slices.Contains([]string{"", "UTC", "UTC0"}, zone) {
 		return time.Time{}, fmt.Errorf("has no offset, and TZ=%.60q is no known time zone; state the offset", zone)
 	}
 	var instants []time.Time
@@ -122,11 +127,13 @@ func resolveLocalTime(wall time.Time, location *time.Location) (time.Time, error
 	}
 	switch instants = slices.CompactFunc(instants, time.Time.Equal); len(instants) {
 	case 0:
-		return time.Time{}, errors.New("does not exist in the local time zone, because the clocks go forward; state another time or an offset")
+		return time.Time{}, errors.New("does not exist in the local time zone, because the clocks go forward; state " +
+			"another time or an offset")
 	case 1:
 		return instants[0], nil
 	default:
-		return time.Time{}, fmt.Errorf("occurs twice in the local time zone, because the clocks go back; state %s or %s",
+		return time.Time{}, fmt.Errorf("occurs twice in the local time zone, because the clocks go back; state %s "+
+			"or %s",
 			instants[0].Format(time.RFC3339), instants[1].Format(time.RFC3339))
 	}
 }

@@ -13,7 +13,8 @@ func newReleaseCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "release",
 		Short: "End every hold, standing proposal and grid-wide order, or the orders of groups",
-		Long: "End every hold and standing proposal and the grid-wide order, also those of controllers that are down. " +
+		Long: "End every hold and standing proposal and the grid-wide order, also those of controllers that are " +
+			"down. " +
 			"Blocks and the orders of groups stay, and a source that proposes again sheds load again. " +
 			"With --group, end or lower only the orders of those groups. Needs the role admin.",
 		Example: "  gridpact release\n  gridpact release --group North\n  gridpact release --group North --to 20MW",
@@ -35,7 +36,8 @@ func newReleaseCommand() *cobra.Command {
 			return releaseGroups(command, controller, names, *remaining, *keepsSchedule, printsJSON)
 		}
 		if flags.Changed("to") || *keepsSchedule {
-			return newUsageError(errors.New("--to and --keep-schedule need --group; `gridpact order` replaces the grid-wide order"))
+			return newUsageError(errors.New("--to and --keep-schedule need --group; `gridpact order` replaces the " +
+				"grid-wide order"))
 		}
 		release, scope := controller.ReleaseHolds, "every hold, standing proposal and order"
 		if *isAbsentOnly {
@@ -60,7 +62,8 @@ func releaseGroups(
 	if command.Flags().Changed("to") {
 		release.Amount, err = parseAmount("--to", remaining)
 		if err == nil && release.IsAll {
-			err = errors.New("--to=all would restore nothing, expected the level that remains; omit --to to restore all load")
+			err = errors.New("--to=all would restore nothing, expected the level that remains; omit --to to restore " +
+				"all load")
 		}
 		if err != nil {
 			return newUsageError(err)

@@ -34,12 +34,14 @@ func runGroupTestOrder(
 	}
 	var rows []string
 	for _, share := range result.Shares {
-		rows = append(rows, joinCells(formatSite(share.Site), fmt.Sprint(share.ShareKilowatts), fmt.Sprint(share.RiseKilowatts)))
+		rows = append(rows, joinCells(formatSite(share.Site), fmt.Sprint(share.ShareKilowatts),
+			fmt.Sprint(share.RiseKilowatts)))
 	}
 	summary := formatTestSummary(fmt.Sprintf("%v for %s", amount, describeGroupNames(names)), &result)
 	return printTestResult(command, printsJSON, result, []string{
 		formatTable("Shares after the order", "SITE\tSHARE_KW\tRISE_KW", rows) + summary,
-		fmt.Sprintf("The sites that would follow would shed %s kW more than now.", formatOptionalValue(result.EstimatedKilowatts)),
+		fmt.Sprintf("The sites that would follow would shed %s kW more than now.",
+			formatOptionalValue(result.EstimatedKilowatts)),
 	})
 }
 
@@ -57,7 +59,8 @@ func printTestResult(command *cobra.Command, printsJSON bool, result client.Test
 		lines = append(lines, "Wrong clock: controller "+formatSite(site))
 	}
 	for _, site := range result.Inoperable {
-		lines = append(lines, fmt.Sprintf("No commands: controller %s: %s", formatSite(site.Site), fleetview.DescribeInoperableReason(site.Reason)))
+		lines = append(lines, fmt.Sprintf("No commands: controller %s: %s", formatSite(site.Site),
+			fleetview.DescribeInoperableReason(site.Reason)))
 	}
 	if count := result.InoperableCount; count != nil && *count > len(result.Inoperable) {
 		lines = append(lines, fmt.Sprintf("No commands: %d further sites", *count-len(result.Inoperable)))
@@ -72,7 +75,8 @@ func checkTestOrder(result *client.TestOrderResult) error {
 		return fmt.Errorf("%d of %d sites would not follow an order", failedCount, result.SiteCount)
 	case result.FeederCount == nil:
 	case result.InoperableCount == nil:
-		return errors.New("the sites' feeder reports are incomplete, so the test has not checked their commands; repeat it")
+		return errors.New("the sites' feeder reports are incomplete, so the test has not checked their commands; " +
+			"repeat it")
 	case *result.InoperableCount > 0:
 		return fmt.Errorf("%d of %d sites would move no breaker", *result.InoperableCount, result.SiteCount)
 	}

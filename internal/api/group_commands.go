@@ -45,7 +45,8 @@ func (s *service) newGroupCommandHandler() http.HandlerFunc {
 		names, verb := path.Split(request.PathValue("namesAndVerb"))
 		if names == "" || routesByVerb[verb] == nil {
 			jsonreply.WriteError(writer, jsonreply.NewError(http.StatusNotFound,
-				"path=%.200q does not exist, expected /v1/groups, or /v1/groups/NAME/ and order, raise, release or test",
+				"path=%.200q does not exist, expected /v1/groups, or /v1/groups/NAME/ and order, raise, release or "+
+					"test",
 				request.URL.Path))
 			return
 		}
@@ -83,7 +84,8 @@ func (s *service) readGroupCommand(request *http.Request, kind model.CommandKind
 		}
 	}
 	command.Group = model.GroupRequest{
-		StartSlot: model.Slot(start), EndSlot: model.Slot(end), IsForced: isForced == 1, KeepsSchedule: keepsSchedule == 1,
+		StartSlot: model.Slot(start), EndSlot: model.Slot(end), IsForced: isForced == 1,
+		KeepsSchedule: keepsSchedule == 1,
 	}
 	amountCount := 0
 	for unit, value := range amounts {
@@ -130,7 +132,8 @@ func parseBasisPoints(key string, value json.RawMessage) (int64, error) {
 func parseTimeAsSlot(key string, value json.RawMessage) (int64, error) {
 	var instant *time.Time
 	if json.Unmarshal(value, &instant) != nil || instant == nil {
-		return 0, fmt.Errorf("%s=%.40s, expected an RFC 3339 time with an offset, such as 2027-01-06T16:00:00+01:00", key, value)
+		return 0, fmt.Errorf("%s=%.40s, expected an RFC 3339 time with an offset, such as "+
+			"2027-01-06T16:00:00+01:00", key, value)
 	}
 	// Slot 0 would stand for no time.
 	return max(instant.UnixMilli()/model.SlotDuration.Milliseconds(), 1), nil
@@ -138,10 +141,11 @@ func parseTimeAsSlot(key string, value json.RawMessage) (int64, error) {
 
 // listAffectedGroups returns CommandResult.Groups.
 func (s *service) listAffectedGroups(command *model.Command, status *model.Status) []client.Group {
-	return slices.DeleteFunc(buildGroupList(s.backend.GetConfiguration(), status).Groups, func(group client.Group) bool {
-		if command.Kind.IsForGroups() {
-			return !command.Group.Groups.Contains(model.GroupID(group.ID))
-		}
-		return !group.IsOrdered()
-	})
+	return slices.DeleteFunc(buildGroupList(s.backend.GetConfiguration(), status).Groups,
+		func(group client.Group) bool {
+			if command.Kind.IsForGroups() {
+				return !command.Group.Groups.Contains(model.GroupID(group.ID))
+			}
+			return !group.IsOrdered()
+		})
 }

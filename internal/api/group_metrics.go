@@ -25,15 +25,19 @@ func (s metricSink) addGroups(list client.GroupList) {
 		}
 		addPower := func(name, help string, kilowatts *int64) {
 			if kilowatts != nil {
-				s.addMetric(name, help, prometheus.GaugeValue, float64(*kilowatts)*1000, prometheus.Labels{"group": group.Name})
+				s.addMetric(name, help, prometheus.GaugeValue, float64(*kilowatts)*1000,
+					prometheus.Labels{"group": group.Name})
 			}
 		}
 		addPower("group_level_watts", "Level of a load group, without the effect of shadow mode.", group.LevelKilowatts)
 		addPower("group_shed_watts", "Load that is known to be shed for a load group.", group.ShedKilowatts)
-		addPower("group_missing_watts", "Part of a load group's level that is not known to be shed.", group.MissingKilowatts)
-		addPower("group_stranded_watts", "Load that a load group's absent sites may still shed.", group.StrandedKilowatts)
+		addPower("group_missing_watts", "Part of a load group's level that is not known to be shed.",
+			group.MissingKilowatts)
+		addPower("group_stranded_watts", "Load that a load group's absent sites may still shed.",
+			group.StrandedKilowatts)
 	}
 	for state, count := range map[string]float64{"started": startedCount, "scheduled": scheduledCount} {
-		s.addMetric("group_orders", "Orders and raises of all load groups.", prometheus.GaugeValue, count, prometheus.Labels{"state": state})
+		s.addMetric("group_orders", "Orders and raises of all load groups.", prometheus.GaugeValue, count,
+			prometheus.Labels{"state": state})
 	}
 }

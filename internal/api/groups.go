@@ -59,9 +59,11 @@ func buildGroupList(configuration *backend.Configuration, status *model.Status) 
 }
 
 func setGroupLoads(
-	group *client.Group, described *model.GroupStatus, cluster *model.Cluster, absentSites map[model.NodeID]client.FleetSite,
+	group *client.Group, described *model.GroupStatus, cluster *model.Cluster,
+	absentSites map[model.NodeID]client.FleetSite,
 ) {
-	shed, level := int64(described.ShedKilowatts), int64(shares.GetEquipmentKilowatts(cluster, described.LevelKilowatts))
+	shed, level := int64(described.ShedKilowatts), int64(shares.GetEquipmentKilowatts(cluster,
+		described.LevelKilowatts))
 	group.ShedKilowatts, group.MissingKilowatts = &shed, new(max(level-shed, 0))
 	group.UnconfirmedKilowatts, group.StrandedKilowatts = new(int64(described.AbsentKilowatts)), new(int64)
 	group.AbsentSiteCount = &described.AbsentSiteCount
@@ -83,13 +85,15 @@ func getOrZero(value *int64) int64 {
 
 // sumClusterLoad returns the sheddable load of all members, or the nominal load of their feeders, in kW.
 func sumClusterLoad(cluster *model.Cluster) int64 {
-	return backend.SumSheddableLoad(cluster, cluster.ListMembers()...) + int64(cluster.GetMemberFeeders().SumSheddableKilowatts())
+	return backend.SumSheddableLoad(cluster, cluster.ListMembers()...) +
+		int64(cluster.GetMemberFeeders().SumSheddableKilowatts())
 }
 
 func convertGroupOrder(cluster *model.Cluster, order model.GroupOrder) client.GroupOrder {
 	convertSlot := func(slot model.Slot) *time.Time { return convertOptionalTime(slot.GetStart()) }
 	converted := client.GroupOrder{
-		Group: backend.GetGroupName(cluster, order.Group), From: convertSlot(order.StartSlot), Until: convertSlot(order.EndSlot),
+		Group: backend.GetGroupName(cluster, order.Group), From: convertSlot(order.StartSlot),
+		Until: convertSlot(order.EndSlot),
 	}
 	kilowatts := order.Amount.Value
 	if group := cluster.GetGroup(order.Group); group != nil && !order.HasStarted() {
@@ -107,5 +111,6 @@ func describeLevels(cluster *model.Cluster, output model.Output) (totalKilowatts
 	if len(cluster.Policy.Groups) == 0 {
 		return nil, nil
 	}
-	return new(shares.SumOutput(cluster, shares.GetEquipmentOutput(cluster, output))), backend.ConvertLevels(cluster, output.Levels)
+	return new(shares.SumOutput(cluster,
+		shares.GetEquipmentOutput(cluster, output))), backend.ConvertLevels(cluster, output.Levels)
 }

@@ -22,7 +22,8 @@ func getRaiseOrderKey(master *inbound.Conn) string { return "raises of " + maste
 
 // checkRaise returns an error if the settings or the configuration in force forbid master the raise.
 func (s *Station) checkRaise(master *inbound.Conn, raise Operation) error {
-	if !s.Operators.ContainsClient(master.ClientName) && !s.controller.GetSourceMap().MayHaveSource(s.getClient(master)) {
+	if !s.Operators.ContainsClient(master.ClientName) &&
+		!s.controller.GetSourceMap().MayHaveSource(s.getClient(master)) {
 		return fmt.Errorf("%w: only a source or an operator may raise a group; to permit it, add %s to --%v-source",
 			ErrDenied, master.ClientName, s.protocol)
 	}
@@ -48,8 +49,10 @@ func (s *Station) startRaise(ctx context.Context, write inbound.Write, raise Ope
 		return nil, err
 	}
 	command := model.Command{
-		Kind: model.CommandGroupRaise, Source: s.getClient(write.Connection), Slot: inbound.ConvertToSlot(write.ReceivedAt, status.Slot),
-		Group: model.GroupRequest{Groups: model.NewGroupSet(model.GroupID(raise.Index)), Amount: model.Amount{Value: raise.Kilowatts}},
+		Kind: model.CommandGroupRaise, Source: s.getClient(write.Connection),
+		Slot: inbound.ConvertToSlot(write.ReceivedAt, status.Slot),
+		Group: model.GroupRequest{Groups: model.NewGroupSet(model.GroupID(raise.Index)),
+			Amount: model.Amount{Value: raise.Kilowatts}},
 	}
 	result := make(chan error, 1)
 	return result, s.runOrdered(getRaiseOrderKey(write.Connection), write, func() error {

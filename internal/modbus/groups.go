@@ -65,12 +65,15 @@ func (m *registerMap) writeRaise(ctx context.Context, request []byte) deferredRe
 	}
 	offset := address - groupBaseAddress
 	id := fieldbus.ControlID{Target: fieldbus.TargetGroupRaise, Index: offset / raiseRegisterCount}
-	if offset%raiseRegisterCount != 0 || len(values) != 2*raiseRegisterCount || !m.station.HasControl(backend.FeederList{}, id) {
+	if offset%raiseRegisterCount != 0 || len(values) != 2*raiseRegisterCount ||
+		!m.station.HasControl(backend.FeederList{}, id) {
 		return m.refuseWrite(request, exceptionIllegalAddress,
-			fmt.Errorf("address=%d and register count=%d, expected 4000+2*id of a group, and 2", address, len(values)/2))
+			fmt.Errorf("address=%d and register count=%d, expected 4000+2*id of a group, and 2", address,
+				len(values)/2))
 	}
 	write := m.newWrite()
-	confirmation, err := m.station.StartOperation(ctx, write, fieldbus.Operation{ControlID: id, Kilowatts: binary.BigEndian.Uint32(values)})
+	confirmation, err := m.station.StartOperation(ctx, write,
+		fieldbus.Operation{ControlID: id, Kilowatts: binary.BigEndian.Uint32(values)})
 	if err != nil {
 		return m.answerWrite(ctx, request, write, err)
 	}

@@ -62,14 +62,16 @@ func (r *Request) IsForGroups() bool {
 
 // endsSchedule reports whether the decided command has removed all orders of a group of request.
 func (r *Request) endsSchedule(request *Request) bool {
-	return r.Action == client.AuditGroupRelease && !r.KeepsSchedule && r.Amount != nil && convertAmount(r.Amount).Value == 0 &&
+	return r.Action == client.AuditGroupRelease && !r.KeepsSchedule && r.Amount != nil &&
+		convertAmount(r.Amount).Value == 0 &&
 		slices.ContainsFunc(r.Groups, func(name string) bool { return slices.Contains(request.Groups, name) })
 }
 
 func convertAmount(amount *client.Amount) model.Amount {
 	switch {
 	case amount.Percent != nil:
-		return model.Amount{Unit: model.UnitBasisPoints, Value: uint32(math.Round(*amount.Percent * model.BasisPointsPerPercent))}
+		return model.Amount{Unit: model.UnitBasisPoints,
+			Value: uint32(math.Round(*amount.Percent * model.BasisPointsPerPercent))}
 	case amount.Kilowatts != nil:
 		return model.Amount{Value: uint32(*amount.Kilowatts)}
 	default:
@@ -100,7 +102,8 @@ func (e *Event) setGroupEffect(request *Request) {
 		case e.hasLevelsOf(offset, request):
 			// The output can have had these levels before the request.
 			first := max(outputs.appliedSlot, start, e.FirstSlot) - e.FirstSlot
-			if index := slices.IndexFunc(e.outputs[first:], func(o slotOutputs) bool { return o.firstAppliedAt != 0 }); index >= 0 {
+			if index := slices.IndexFunc(e.outputs[first:],
+				func(o slotOutputs) bool { return o.firstAppliedAt != 0 }); index >= 0 {
 				request.AppliedAt = new(time.UnixMicro(e.outputs[int(first)+index].firstAppliedAt).UTC())
 				request.OutputKilowatts, request.UnknownReason = new(e.sumOutput(outputs.keptOutput)), ""
 				return

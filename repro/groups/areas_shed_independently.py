@@ -49,7 +49,8 @@ for arguments in (['fleet', '--groups'], ['status'], ['audit']):
     print(cluster.cli.run_with_address(1, *arguments).text)
 
 time.sleep(1)
-result, report = cluster.cli.read_report(first_slot, get_slot() - 1, *([] if IS_CONTROL else [cluster.get_data_directory(2)]))
+stopped_directories = [] if IS_CONTROL else [cluster.get_data_directory(2)]
+result, report = cluster.cli.read_report(first_slot, get_slot() - 1, *stopped_directories)
 print(result.text)
 cluster.check_equal('taken shares', {site['id']: site['taken_kw'] for site in report['sites'] if site['taken_kw']},
                     north_kw | south_kw)

@@ -67,7 +67,8 @@ for relay_type in (ModbusRelay, IEC104Relay, DNP3Relay):
         cluster.check_shares(f'{name}: shares', {2: kilowatts // 2, 3: kilowatts // 2})
         poll_until(lambda: relay.read_level_kw() == kilowatts, 2)
         repetitions = [relay.raise_group(POCKET_ID, value) for value in (kilowatts, 1000, 0) * 10]
-        cluster.check_equal(f'{name}: repetitions and level', (all(repetitions), relay.read_level_kw()), (True, kilowatts))
+        cluster.check_equal(f'{name}: repetitions and level',
+                            (all(repetitions), relay.read_level_kw()), (True, kilowatts))
         cluster.cli.run_with_address(0, 'release', '--group', 'North/Pocket')
         cluster.check_shares(f'{name}: shares after the release', {})
 

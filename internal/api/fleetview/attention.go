@@ -33,7 +33,8 @@ func joinLabels(labels []string, itemCount int) string {
 	return text + "."
 }
 
-// listPageNotices puts the names of the sites and groups with a problem before ListNotices, also while the others cover the output.
+// listPageNotices puts the names of the sites and groups with a problem before ListNotices, also while the others
+// cover the output.
 func listPageNotices(content *Content) (notices []webpage.Notice) {
 	fleet := content.Fleet
 	addNotice := func(level webpage.Level, title string, labels []string, itemCount int) {

@@ -26,7 +26,8 @@ func NewGroupTable(list *client.GroupList, location *time.Location) webpage.Tabl
 func sortGroups(groups []client.Group) []client.Group {
 	// The slash must precede every other character.
 	getKey := func(group client.Group) string { return strings.ReplaceAll(strings.ToLower(group.Name), "/", "\x00") }
-	return slices.SortedFunc(slices.Values(groups), func(a, b client.Group) int { return strings.Compare(getKey(a), getKey(b)) })
+	return slices.SortedFunc(slices.Values(groups),
+		func(a, b client.Group) int { return strings.Compare(getKey(a), getKey(b)) })
 }
 
 // addGroups puts the groups with an order before the others, so that scrolling hides none of them.

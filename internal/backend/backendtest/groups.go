@@ -20,7 +20,8 @@ func (b *Backend) SetGroups(levels map[model.GroupID]uint32) {
 			SheddableKilowatts: []uint32{10_000, 30_000, 20_000, 40_000},
 			Groups: []model.Group{
 				{ID: NorthID, Name: "North", Sites: []model.NodeID{0, 1}},
-				{ID: PocketID, Name: "North/Pocket", Sites: []model.NodeID{1}, RaiseSites: []model.NodeID{1}, MaxRaiseKilowatts: 8000},
+				{ID: PocketID, Name: "North/Pocket", Sites: []model.NodeID{1}, RaiseSites: []model.NodeID{1},
+					MaxRaiseKilowatts: 8000},
 				{ID: SouthID, Name: "South", Sites: []model.NodeID{2, 3}},
 			},
 		}
