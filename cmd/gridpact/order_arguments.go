@@ -38,8 +38,7 @@ func parseAmount(name, text string) (client.Amount, error) {
 			"40MW, 10%% or all", name, text)
 	case ambiguousPattern.MatchString(text):
 		return client.Amount{}, fmt.Errorf("%s=%q is ambiguous, because its separator can be a decimal mark or "+
-			"group thousands; "+
-			"state it in kW without a separator", name, text)
+			"group thousands; state it in kW without a separator", name, text)
 	}
 	unit := strings.ToLower(parts[3])
 	number, _ := new(big.Rat).SetString(parts[1] + "." + parts[2] + "0")
@@ -113,8 +112,8 @@ func parseScheduleTime(flagName, text string, reference time.Time) (time.Time, e
 // resolveLocalTime returns the only instant at which a clock in location shows the fields of wall, which is in UTC.
 func resolveLocalTime(wall time.Time, location *time.Location) (time.Time, error) {
 	// Package time silently uses UTC for a zone that it cannot load.
-	if zone := strings.TrimPrefix(os.Getenv("TZ"), ":"); location.String() == "UTC" &&
-		!slices.Contains([]string{"", "UTC", "UTC0"}, zone) {
+	zone := strings.TrimPrefix(os.Getenv("TZ"), ":")
+	if location.String() == "UTC" && !slices.Contains([]string{"", "UTC", "UTC0"}, zone) {
 		return time.Time{}, fmt.Errorf("has no offset, and TZ=%.60q is no known time zone; state the offset", zone)
 	}
 	var instants []time.Time

@@ -54,7 +54,7 @@ func writeSiteDirectory(t *testing.T, id model.NodeID, isCutOff bool) string {
 func TestExportOfStoppedControllerSaysWhatTheSiteOutput(t *testing.T) {
 	directory := writeSiteDirectory(t, 4, true)
 	runCommand(t, "slots --format csv --last 1 --data-dir "+directory, 0,
-		"\n6400000039,2020-09-13T12:26:49.750Z,decided,60000,2,,1,2,,,,,,,,false,,60000,2020-09-13T12:27:00.000Z,running,0,false,false,false,true,\n")
+		"\n6400000039,2020-09-13T12:26:49.750Z,decided,60000,2,,1,2,,,,,,,,false,,60000,2020-09-13T12:27:00.000Z,running,0,false,false,false,true,,\n")
 	runCommand(t, "slots --format csv --from 2020-09-13T12:30:00Z --data-dir "+directory, 0, ",pending,", ",stopped,")
 	runCommand(t, "slots --data-dir "+t.TempDir(), exitUsage, `"identity" does not exist`)
 

@@ -14,8 +14,7 @@ func newReleaseCommand() *cobra.Command {
 		Use:   "release",
 		Short: "End every hold, standing proposal and grid-wide order, or the orders of groups",
 		Long: "End every hold and standing proposal and the grid-wide order, also those of controllers that are " +
-			"down. " +
-			"Blocks and the orders of groups stay, and a source that proposes again sheds load again. " +
+			"down. Blocks and the orders of groups stay, and a source that proposes again sheds load again. " +
 			"With --group, end or lower only the orders of those groups. Needs the role admin.",
 		Example: "  gridpact release\n  gridpact release --group North\n  gridpact release --group North --to 20MW",
 		Args:    cobra.NoArgs,

@@ -62,8 +62,8 @@ func setGroupLoads(
 	group *client.Group, described *model.GroupStatus, cluster *model.Cluster,
 	absentSites map[model.NodeID]client.FleetSite,
 ) {
-	shed, level := int64(described.ShedKilowatts), int64(shares.GetEquipmentKilowatts(cluster,
-		described.LevelKilowatts))
+	shed := int64(described.ShedKilowatts)
+	level := int64(shares.GetEquipmentKilowatts(cluster, described.LevelKilowatts))
 	group.ShedKilowatts, group.MissingKilowatts = &shed, new(max(level-shed, 0))
 	group.UnconfirmedKilowatts, group.StrandedKilowatts = new(int64(described.AbsentKilowatts)), new(int64)
 	group.AbsentSiteCount = &described.AbsentSiteCount
@@ -111,6 +111,6 @@ func describeLevels(cluster *model.Cluster, output model.Output) (totalKilowatts
 	if len(cluster.Policy.Groups) == 0 {
 		return nil, nil
 	}
-	return new(shares.SumOutput(cluster,
-		shares.GetEquipmentOutput(cluster, output))), backend.ConvertLevels(cluster, output.Levels)
+	total := shares.SumOutput(cluster, shares.GetEquipmentOutput(cluster, output))
+	return &total, backend.ConvertLevels(cluster, output.Levels)
 }

@@ -102,8 +102,8 @@ func (e *Event) setGroupEffect(request *Request) {
 		case e.hasLevelsOf(offset, request):
 			// The output can have had these levels before the request.
 			first := max(outputs.appliedSlot, start, e.FirstSlot) - e.FirstSlot
-			if index := slices.IndexFunc(e.outputs[first:],
-				func(o slotOutputs) bool { return o.firstAppliedAt != 0 }); index >= 0 {
+			index := slices.IndexFunc(e.outputs[first:], func(o slotOutputs) bool { return o.firstAppliedAt != 0 })
+			if index >= 0 {
 				request.AppliedAt = new(time.UnixMicro(e.outputs[int(first)+index].firstAppliedAt).UTC())
 				request.OutputKilowatts, request.UnknownReason = new(e.sumOutput(outputs.keptOutput)), ""
 				return
