@@ -6,7 +6,11 @@ All figures are simulated, and times are in milliseconds. Each section names the
 
 The outputs differed for 585 in all, against a target of 250. A burst of loss took a site's action certificate and the attempts of its repair,
 whose intervals had doubled by the time the link was back. The parent now repeats the certificate in the datagram of the next decision,
-and any later item starts an overdue attempt at once. The mismatch fell to 99. No datagram is added unless the link had an outage.
+and any later item starts an overdue attempt at once. The mismatch fell to 99.
+
+**Two new seeds miss the target, with 422 and 465.** Each has five events of 60 to 95, and the scenario's own seed has one.
+The probable cause is a site whose outage begins after its acknowledgement and outlasts the action time, so that it keeps its old output until its lease ends.
+No repair reaches such a site; only a lease that ends nearer to the action time would shorten that. These events are not traced site by site.
 
 ## The wait after a mass failure began late (`quarter-loss`)
 

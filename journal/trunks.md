@@ -131,7 +131,12 @@ In the first 140 slots of `bad-day`, the wired sites missed these slots, with se
 | No early pull only if the median is late | 5 |
 | **Also, relays pull as soon as the decision is later than usual** | 2 |
 
-Two other seeds also miss two slots with the last rule.
+Two other seeds also miss two slots with the last rule. Full runs with seed 1 and two new seeds:
+
+| Scenario | Wired sites' slots on time | Median and slowest shed | Valid |
+|---|---|---|--:|
+| `bad-day` | 99.5% | 535, 624 | 99.98% |
+| `bad-day-wired` | 99.5 to 100% | 201, 295 | 99.9% |
 
 ## A zone returns
 
