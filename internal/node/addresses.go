@@ -99,7 +99,9 @@ func listAddresses(own model.NodeID, configurations ...*config.Config) []netip.A
 	for _, configuration := range configurations {
 		for id := model.NodeID(len(addresses)); int(id) < len(configuration.Controllers); id++ {
 			var address netip.AddrPort
-			if id == own || !configuration.Cluster.IsEdge(id) {
+			// A removed edge site has lost its link, but not its wildcard address.
+			isEdge := configuration.Cluster.IsEdge(id) || configuration.Controllers[id].Address.Addr().IsUnspecified()
+			if id == own || !isEdge {
 				address = configuration.GetListenAddress(id)
 			}
 			addresses = append(addresses, address)

@@ -15,8 +15,14 @@ import (
 // edgeDirectory implements transport.Directory.
 type edgeDirectory struct{ engine *Engine }
 
+// IsEdge also holds for a removed edge site, which gets the answers about its removal and the output on its flow.
 func (d edgeDirectory) IsEdge(id model.NodeID) bool {
-	return d.engine.schedule.Topology.Cluster.IsEdge(id)
+	cluster := &d.engine.schedule.Topology.Cluster
+	if cluster.IsEdge(id) || cluster.IsMember(id) {
+		return cluster.IsEdge(id)
+	}
+	last := d.engine.catalog.FindLastMembership(id)
+	return last != nil && last.Cluster.IsEdge(id)
 }
 
 func (d edgeDirectory) GetHubs(edge model.NodeID) (active, standby model.NodeID, hasHubs bool) {

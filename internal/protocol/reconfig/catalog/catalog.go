@@ -149,6 +149,16 @@ func (c *Catalog) FindCommitted(epoch uint32) *Item {
 	return nil
 }
 
+// FindLastMembership returns the newest committed configuration of which id is a member, or nil.
+func (c *Catalog) FindLastMembership(id model.NodeID) *Item {
+	for _, item := range slices.Backward(c.committed) {
+		if item.Cluster.IsMember(id) {
+			return item
+		}
+	}
+	return nil
+}
+
 // FindByHash returns the configuration with hash, or nil.
 func (c *Catalog) FindByHash(hash model.ConfigurationHash) *Item {
 	for _, items := range [][]*Item{c.committed, {c.pending, c.file}} {

@@ -1,9 +1,10 @@
 package actuation
 
 import (
+	"slices"
+
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/network/wire"
-	"github.com/mistral-grid/gridpact/internal/protocol/reconfig/catalog"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shares"
 	"github.com/mistral-grid/gridpact/internal/protocol/setpoint/shedding"
 )
@@ -20,14 +21,13 @@ func (a *Actuation) mayKeepLoadShed() bool {
 	return a.output.GetOutput() != model.Output{} || a.output.Slot == 0
 }
 
-// findLastMembership returns the newest held epoch that has the controller, or nil.
-func (e *Exchange) findLastMembership() (last *catalog.Item) {
-	for _, item := range e.catalog.ListCommitted() {
-		if item.Cluster.IsMember(e.actuation.ctx.ID) {
-			last = item
-		}
+// selectCoreSite maps peer to a core site. No hub forwards the request of a removed controller to an edge site.
+func selectCoreSite(cluster *model.Cluster, peer model.NodeID) model.NodeID {
+	if !cluster.IsEdge(peer) {
+		return peer
 	}
-	return last
+	coreSites := slices.DeleteFunc(cluster.ListMembers(), cluster.IsEdge)
+	return coreSites[int(peer)%len(coreSites)]
 }
 
 // findConfigurationAfterRemoval is findAdoptableConfiguration for a removed controller. The members have taken over its
@@ -39,7 +39,7 @@ func (e *Exchange) findConfigurationAfterRemoval(peer *wire.PeerOutput) *model.C
 	}
 	shown := a.output.GetOutput()
 	adopted, restoresLoad := current, peer.GetOutput().HasLowerPart(shown) && !shown.HasLowerPart(peer.GetOutput())
-	if last := e.findLastMembership(); a.output.Slot == 0 {
+	if last := e.catalog.FindLastMembership(a.ctx.ID); a.output.Slot == 0 {
 		// The equipment's load, the last share and the last policy are unknown. Only 0 kW is no rise, and bypasses no policy.
 		restoresLoad = peer.Kilowatts == 0
 	} else if last != nil && a.output.Epoch <= last.Epoch {
