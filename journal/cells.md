@@ -43,6 +43,25 @@ and the small one 7 for 193. The output changes in every slot, or never. A fence
 If both hubs die after they have forwarded a decision, no edge site sends a bypass, and no certifier can poll the cell. It then times out, and is unlisted for a slot.
 With the small wired core, 1 of 248 steady slots took 161 ms.
 
+**The small core's rows do not hold on other seeds.** Eight further runs of each, with only the active hub dead:
+
+| Core, links | Runs in which outputs differ for over 5 ms | Longest, ms |
+|---|--:|--:|
+| Small, wired | 1 | 84 |
+| Small, metered LTE | 7 | 27 to 62 |
+
+There a cell exceeds `max_excluded`, and its hub is also a head, so the action certificate comes late.
+On metered LTE, two lost datagrams on top of a crash have also fenced one edge site for 12 ms.
+
+Two harsh scenarios with mass failures, on three seeds each:
+
+| Cluster | Slots on time | Valid | Shedding, median / slowest, ms |
+|---|--:|--:|--:|
+| A bad day with edge sites | 97.0 to 100% on wired links | 99.98% or more | 395 / 579 |
+| 1,000 core and 9,000 edge sites | 95.8 to 96.7% | 99.4 to 99.7% | 247 / 590 |
+
+In the larger one, most late slots follow the mass failure. One is the first of a new epoch. In one run, outputs differed for 83 ms.
+
 ## What each change gains
 
 The changes were measured in this order, each on top of the earlier ones.
@@ -57,7 +76,8 @@ The changes were measured in this order, each on top of the earlier ones.
 | A late certificate follows the verdict of a steady slot | Valid, an outage in every slot, worst of three seeds | 99.38% | 99.94% |
 | One bypass starts the aggregator, and forwarded polls alternate between the hubs | An edge site without a path to its active hub | Fenced | Not fenced |
 | The lease allows for the widest frame after a steady pull | Fences, active hub dead, steady LTE. It costs 9 ms of action time | 1 | 0 |
-| That, and a head passes on a certificate for which it has waited | Outputs differ, active hub dead, small core, LTE | 60 ms | 0.1 ms |
+| That, and a head passes on a certificate for which it has waited | Outputs differ, active hub dead, small core, LTE, one seed | 60 ms | 0.1 ms |
+| After five candidates, an edge site asks random core sites | 10,000 sites, a cell's first eight candidates dead: slowest shedding | 5,497 ms | 590 ms |
 | [The schedule allows for the processors](gateway-cpus.md) | 2,000 sites with gateway processors: datagrams per slot | 18,241 | 9,172 |
 | Copies where a repair has no margin, and rosters that share the decision's datagram | 10,000 such sites before the mass failure: slots on time | 43% | 100% |
 
@@ -67,6 +87,8 @@ The changes were measured in this order, each on top of the earlier ones.
   That took 220 bytes per slot instead of 217, and the median slot had depth 1 after 5.9 s instead of 0.8. Each round waits for a timeout, so the marks fell behind, and most slots stopped being steady anyway.
 - **Lazy pulls of steady verdicts.** They saved nothing, and a lost verdict then disarmed its edge site: 99.91% valid in a quiet run.
 - **Three bypasses before the first report,** as in the prototype. That keeps sums from overlapping after a lost datagram, but leaves one edge site without a path to its hub unlisted for good.
+- **Asking all candidates in order.** One cell of 10,000 sites lost its first eight, and searched for 5 s.
+- **An earlier repair of action certificates at hubs.** In the small core, outputs then differed for over 5 ms in 4 of 8 runs instead of 7 on LTE, but in 2 instead of 1 on wired links.
 - **The first sender as the aggregator.** Jitter spread a cell's bypasses over three fallbacks.
 
 ## What stands in the way
