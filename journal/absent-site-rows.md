@@ -98,9 +98,23 @@ of stranded load that was in service.
 The four remaining runs of the second row had a surplus closing just as sites stopped. That is no steady order, so the minimum hold keeps such a surplus.
 The model's shares rose from 92 to 100% under a constant window, from 90 to 93% with crews, and from 84 to 100% with a lagging register.
 
+## A site without its disk
+
+Its return deleted its row, and it reported its open feeders as stranded: 32 MW were off for an order of 16 MW, on real processes. Now 16 MW are.
+
+| Option | Why not |
+|---|---|
+| Count each open, selected feeder with its estimate | It can have tripped, or have exported. That sheds too little |
+| Divide the row among the feeders by nominal load | Once one closes, the share of the others can exceed their load |
+| Keep the row at the keeper while the site is listed | Only the site sees its positions, and the ledger assumes that rows have only absent sites |
+| Withhold the site's report until it has its row | No sum is complete meanwhile, so no failed breaker is replaced |
+| **The site asks while it is unlisted, and keeps the row as one sum** | Chosen. A lost answer costs only the old result |
+
+The sum is not stored. Its feeders are stored as unknown instead, so that the next process states no peak that lacks it; the keeper would give that load to other absent sites.
+
 ## What it costs
 
-- A site that returns without its disk cannot tell its shed feeders from trips. They are stranded, and others replace them: 32 MW off for an order of 16 MW. An exempt one is in no total.
+- A site that returns without its disk cannot tell its shed feeders from trips. Unless it inherits its row, they are stranded, and others replace them. An exempt one is in no total.
 - Sites that fail during a rise are replaced with all load that no complete certificate has had. If 10% fail within 2 s of an order of 5 GW, the excess was up to 431 MW in 3 seeds, against a limit of 300 MW that the witnesses met.
 - Load that was stranded before a site failed is shown only as unknown.
 - A site's figure in the fleet view is an estimate if others failed with it.

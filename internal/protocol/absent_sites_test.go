@@ -275,3 +275,49 @@ func TestLossOfADiskOutlastsARestartBeforeTheFirstReport(t *testing.T) {
 		})
 	}
 }
+
+// BR3
+func TestSiteWithoutItsDiskInheritsTheLoadOfItsRow(t *testing.T) {
+	for name, test := range map[string]struct {
+		closesInAbsence, closesAfterReturn bool
+		expectedOpenCount                  int
+	}{
+		"open breakers": {false, false, 2 * feederSiteCount},
+		// Half a feeder remains of the row, so two feeders replace the closed one.
+		"closing in the absence":   {true, false, 2*feederSiteCount + 1},
+		"closing after the return": {false, true, 2*feederSiteCount + 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startFeederCluster(t, model.Policy{RestoresOnlyOnRelease: true})
+			site := c.listPlainMembers()[0]
+			c.orderFeeders(2 * feederSiteCount)
+			c.stopMembers(site)
+			c.requireOpenThroughout(4*time.Second, 2*feederSiteCount)
+			if test.closesInAbsence {
+				c.breakers[site][0] = testBreaker{}
+			}
+			c.eraseDisks(model.DiskEmpty, site)
+			c.startMembers(site)
+			c.runEquipment(8 * time.Second)
+			if test.closesAfterReturn {
+				c.breakers[site][0] = testBreaker{}
+			}
+			c.runEquipment(8 * time.Second)
+			testutil.RequireEqual(t, "open breakers", c.countOpenBreakers(), test.expectedOpenCount)
+			totals := c.getStatus(site).Feeders
+			testutil.RequireEqual(t, "shed and stranded kW", totals.ShedKilowatts+totals.StrandedKilowatts,
+				int64(test.expectedOpenCount)*feederKilowatts)
+			c.orderFeeders(0)
+			c.requireTotals(0, 0)
+			testutil.RequireEqual(t, "open breakers after the release", c.countOpenBreakers(), 0)
+		})
+	}
+}
+
+// BR3. A site that is never unlisted has no row.
+func TestKnownIssueImmediateReturnWithoutADiskShedsTheLoadAgain(t *testing.T) {
+	c := startFeederCluster(t, model.Policy{})
+	c.orderFeeders(12)
+	c.replaceDisks(c.listPlainMembers()[0])
+	testutil.ExpectFailure(t, "BR3", "most open breakers", c.runEquipment(8 * time.Second)[1], 13, 12)
+}

@@ -22,6 +22,7 @@ var messagePrototypes = []any{
 	wire.Draft{}, wire.Probe{}, wire.ProbeReply{}, wire.Echo{}, wire.Fetch{}, wire.Batch{}, wire.Recover{}, wire.RecoverReply{},
 	wire.StateRequest{}, wire.StateReply{}, wire.Adopt{}, wire.Resume{}, wire.Pruned{}, wire.ChunkRequest{}, wire.Chunk{},
 	wire.Timeout{}, wire.Reference{}, wire.PairVote{}, wire.Succession{},
+	wire.RowRequest{}, wire.RowAnswer{},
 	wire.OwnRow{}, wire.FeederQuery{}, wire.FeederPage{}, wire.Delegation{}, wire.ActionCertificate{},
 }
 

@@ -15,7 +15,12 @@ Closing only after one witness has answered fails if another one reports. An unl
 
 ## What remains
 
-A site that fails while one feeder is to close has all its feeders stranded, and replaced. `TestKnownIssueSiteThatFailsDuringAFallIsReplacedEntirely` is the expected failure.
+[Rows](../absent-site-rows.md) have replaced the witnesses. A site that returns without its disk inherits only what a row proves for it alone, and one that was never unlisted has no row:
+`TestKnownIssueImmediateReturnWithoutADiskShedsTheLoadAgain`. A site that fails during a rise is replaced with all load that no complete certificate has had. No controller can tell whether those breakers have opened.
+
+## An attempt with witnesses
+
+A site that fails while one feeder is to close had all its feeders stranded, and replaced.
 
 One attempt stranded only the load of the feeders that had left the window, at the highest load factor of the copy, and everything after a missed slot.
 Simulated, with 12 sites and an order that falls to 12 feeders of 8 MW:

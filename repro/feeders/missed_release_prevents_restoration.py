@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A site is down at the end of an event, and returns in the next one. It sheds 16 MW there, and then loses its disk.
 
-Expected: they count in shed_kw until the loss, and then in stranded_kw. With --control, it returns between the events.
+Expected: they count in shed_kw before and after the loss, and no load is stranded. With --control, it returns between the events.
 """
 import time
 
@@ -37,4 +37,5 @@ cluster.disks.erase_data([SITE])
 cluster.start_nodes([SITE])
 time.sleep(8)
 fleet = grid.get_fleet()
-report_result((fleet['shed_kw'], fleet['stranded_kw']) != (40_000, 16_000), f'expected shed_kw=40000 and stranded_kw=16000, got {grid.format_state()}')
+report_result((grid.sum_off_kw(), fleet['shed_kw'], fleet['stranded_kw']) != (ORDER_KW, ORDER_KW, 0),
+              f'expected {ORDER_KW} kW off and shed, and stranded_kw=0, got {grid.format_state()}')

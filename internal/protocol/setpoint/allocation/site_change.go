@@ -80,6 +80,7 @@ func NewChangeTracker(site model.NodeID, open []model.OpenFeeder, isStoreLost bo
 		if stored.Kind == model.StoredOff || stored.Kind == model.StoredCommanded {
 			tracker.peakKilowatts += int64(stored.Kilowatts)
 		}
+		tracker.isPeakUnknown = tracker.isPeakUnknown || stored.Kind == model.StoredUnknown
 	}
 	tracker.rowKilowatts = tracker.peakKilowatts
 	return tracker

@@ -77,6 +77,10 @@ func (s *Site) MarkStoreLost() {
 func (s *Site) AppendOpenFeeders(open []model.OpenFeeder) []model.OpenFeeder {
 	for index := range s.feeders {
 		record, isNeeded := s.feeders[index].getRecord()
+		if s.inherited.hasFeeder(&s.feeders[index]) {
+			// No record has the inherited load, so the next process must know that it can lack some.
+			record, isNeeded = model.OpenFeeder{Point: record.Point, Kind: model.StoredUnknown}, true
+		}
 		if isNeeded {
 			open = append(open, record)
 		}
