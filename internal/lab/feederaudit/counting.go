@@ -113,7 +113,9 @@ func (a *Auditor) isClosingUnreported(f *feederState) bool {
 // recordObligations updates workingSince and heldSince.
 func (a *Auditor) recordObligations(f *feederState) {
 	now := a.sample.At
-	isInTime := max(f.slowAt, f.inoperableAt, f.overruledAt)+a.getCommandDelay() < f.CommandAt
+	// A breaker that has been open since before the loss of a disk does not move, so only the cyclic report shows it.
+	awaitsCyclicReport := f.IsOpen && f.MovedAt < f.site.DiskLossAt && f.PositionReportedAt == 0
+	isInTime := max(f.slowAt, f.inoperableAt, f.overruledAt)+a.getCommandDelay() < f.CommandAt && !awaitsCyclicReport
 	isReportedOff := f.IsOpen && f.PositionReportedAt != 0 && f.MovedAt > f.CommandAt && !f.IsOpenedByTrip &&
 		f.overruledAt < f.CommandAt-a.getCommandDelay() && f.site.outageAt < f.PositionReportedAt
 	isWorking := f.isSelected && f.isCommandedOpen() && f.site.IsPresent && (!f.isLeftOpen || !f.IsOpen) &&
