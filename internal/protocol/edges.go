@@ -26,7 +26,8 @@ func (d edgeDirectory) IsEdge(id model.NodeID) bool {
 }
 
 func (d edgeDirectory) GetHubs(edge model.NodeID) (active, standby model.NodeID, hasHubs bool) {
-	if !d.engine.schedule.Topology.IsEdge(edge) {
+	// A removed controller keeps its last topology.
+	if !d.engine.schedule.Topology.IsEdge(edge) || d.engine.epochs.IsRemoved() {
 		return 0, 0, false
 	}
 	active, standby = d.engine.schedule.GetHubs(edge)
