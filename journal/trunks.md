@@ -170,3 +170,8 @@ No site of that zone was listed, so every pull and every fetch crossed its trunk
 - A queue that lasts for over 2 s is still recorded as a delay. A trunk that the cluster file does not declare gets none of these rules.
 - The expected failure of N996 runs with wide trunks, because none of 110 seeds showed it with narrow ones.
 - No real processes have run behind narrow trunks.
+
+## A wrong stride where the links are the limit
+
+With subtrees per zone, only the datagrams that cross a trunk counted toward the stride. But the few fit links of `long-values-under-a-stride` relay for all 296 sites, whatever the zones.
+Its stride fell, and 18 to 39% of the outputs were valid instead of 100%. The stride now follows the larger of the two loads.

@@ -114,15 +114,20 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	if options.AddsFieldConditions {
 		return runScenarios(ctx, options, addAcceptorTimeouts(generateFieldScenario))
 	}
+	return runScenarios(ctx, options, newDefaultGenerator(options.KillsPermanently))
+}
+
+// newDefaultGenerator returns the generator of a campaign without a special target.
+func newDefaultGenerator(killsPermanently bool) func(seed int64, maxControllers int) *scenario.Scenario {
 	generateMixed := addAcceptorTimeouts(func(seed int64, maxControllers int) *scenario.Scenario {
-		return generateScenario(seed, maxControllers, options.KillsPermanently)
+		return generateScenario(seed, maxControllers, killsPermanently)
 	})
-	return runScenarios(ctx, options, func(seed int64, maxControllers int) *scenario.Scenario {
+	return func(seed int64, maxControllers int) *scenario.Scenario {
 		if isErosionSeed(seed, maxControllers) {
 			return generateErosionScenario(seed, maxControllers)
 		}
 		return generateMixed(seed, maxControllers)
-	})
+	}
 }
 
 func runScenarios(ctx context.Context, options Options, generateScenario func(seed int64, maxControllers int) *scenario.Scenario) (Result, error) {

@@ -26,7 +26,7 @@ func TestQuickCampaign(t *testing.T) {
 	}
 	var expectedSlots int64
 	for seed := range int64(runCount) {
-		expectedSlots += int64(generateScenario(seed+1, maxControllers, false).Slots)
+		expectedSlots += int64(newDefaultGenerator(false)(seed+1, maxControllers).Slots)
 	}
 	if result.SlotCount != expectedSlots || result.DecisionCount < result.SlotCount || result.MarkCount < result.SlotCount {
 		t.Errorf("%d slots, %d decisions, %d marks, expected %d slots and more of the others", result.SlotCount, result.DecisionCount, result.MarkCount, expectedSlots)

@@ -93,7 +93,7 @@ func (b *builder) deriveTiming(addCopies func()) {
 	b.deriveRounds()
 	b.deriveAcknowledgement()
 	b.deriveActionDelay()
-	timing.ringTime = model.SlotDuration * time.Duration(b.countRingDatagrams()) / time.Duration(max(1, timing.RingBudget))
+	timing.ringTime = b.getRingTime()
 	// Without time to spare, the pulls of one late slot make the ring drop the votes of the next.
 	timing.HasTightBudget = timing.HasTightBudget || timing.ActionDelay > 1 && timing.ringTime > model.SlotDuration
 	timing.ActiveSlots = min(48, countSlots(time.Duration(b.Cluster.MaxFaults/2+6)*timing.Round)+timing.ActionDelay+2)

@@ -174,9 +174,18 @@ func (b *builder) listLeafSets(leaves []int) (sets [][]int) {
 	return sets
 }
 
-// countRingDatagrams returns how many datagrams the links and the trunks of the ring carry in a slot of an emergency,
-// repairs included. A member whose parent is in its own zone needs neither.
-func (b *builder) countRingDatagrams() int {
+// getRingTime returns Timing.ringTime. The links of the ring are also those of the relays, and so serve every member.
+func (b *builder) getRingTime() time.Duration {
+	getTime := func(datagramCount, budget int) time.Duration {
+		return model.SlotDuration * time.Duration(datagramCount) / time.Duration(max(1, budget))
+	}
+	linkTime := getTime(peakDatagramsPerMember*b.coreSiteCount, len(b.ring)*b.core.Budget)
+	return max(linkTime, getTime(b.countTrunkDatagrams(), b.Timing.RingBudget))
+}
+
+// countTrunkDatagrams returns how many datagrams the trunks of the ring carry in a slot of an emergency,
+// repairs included. A member whose parent is in its own zone needs no trunk.
+func (b *builder) countTrunkDatagrams() int {
 	allCount := peakDatagramsPerMember * b.coreSiteCount
 	if !b.followsZones() {
 		return allCount
