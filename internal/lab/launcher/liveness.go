@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/protocol/network/overlay"
 	"github.com/mistral-grid/gridpact/internal/timeutil"
 )
 
@@ -49,6 +50,20 @@ func (c *localCluster) waitUntilLive(ctx context.Context, deadline time.Duration
 		}
 		if checkTime >= deadline {
 			return &notLiveError{len(fenced), len(c.controllers), describeFencing(ctx, fenced)}
+		}
+	}
+}
+
+// waitForDeclaredStride returns once the stride is that of the declared links. The start of 1,000 processes saturates
+// a host, which raises it for some seconds after all are live.
+func (c *localCluster) waitForDeclaredStride(ctx context.Context) {
+	// A host that needs longer is too slow for the cluster, and the results must show that.
+	const maxSlotCount = 40
+	declaredSlots := int(overlay.NewTopology(c.cluster).GetMinStride().CountSlots())
+	for range maxSlotCount {
+		status, err := c.controllers[0].api.GetStatus(ctx)
+		if err == nil && status.StrideSlots <= declaredSlots || !timeutil.SleepUnlessDone(ctx, model.SlotDuration) {
+			return
 		}
 	}
 }

@@ -90,6 +90,9 @@ func (r *scenarioRun) startCluster(ctx context.Context) error {
 	if err := r.cluster.waitUntilLive(ctx, launchTime+r.options.StartTimeout); err != nil {
 		return fmt.Errorf("--start-timeout=%v: %w", r.options.StartTimeout, err)
 	}
+	if r.discoveryTime == 0 {
+		r.cluster.waitForDeclaredStride(ctx)
+	}
 	r.setFirstSlot(model.GetSlot(timeutil.GetUnixTime()+r.discoveryTime) + leadInSlots)
 	r.cluster.controllers[0].addRecord(history.Record{Kind: history.KindMeasurementStarted, Slot: r.firstSlot})
 	if r.discoveryTime > 0 {
