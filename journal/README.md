@@ -83,6 +83,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 - [Outputs that differed for 32 s in a mostly cellular grid](metro-core.md)
 - [CPU time in the simulator](cpu-model.md)
 - [Gateway CPUs](gateway-cpus.md)
+- [The first slots of 1,000 processes on one host](start-on-one-host.md)
 - [A controller of 10,000 sites: patched trees, memory and long lists](tree-patches.md)
 - [Baselines](baselines.md)
 - [Predicting latency and traffic](plan.md). No longer present: the analytic model.

@@ -43,6 +43,13 @@ A lower priority for that thread was rejected, because a garbage collection woul
 
 The declaration costs time on the reference link: 1,000 sites act after 245 ms instead of 194. In exchange all sites make that instant; at 194 ms the outputs were 98.6% valid.
 
+Six new seeds, 8801 to 8806, had all slots on time, a slowest shed of 279 to 282 ms, and at least 99.9% valid outputs.
+1,000 sites with 100 Mbit/s now shed within 245 ms with a budget of 1,024 as with 128. Undeclared, they still take up to 691.
+
+At 10,000 sites, the change was in force after 10.8 s, and no site was counted out. But 14 sites were fenced in one slot of the preparation.
+The one that was traced had its decision on time, in a slot whose roster raised the action time, and renewed its lease 11 ms after its end.
+The likely cause is a lost roster at their relay, and a late repair. That is not confirmed. 64% of the slots were on time.
+
 What failed:
 
 - The link meter deducted the declared CPU time from each transit, although a timestamp already excludes it. It then missed a link that was 20 ms slower. A path now keeps the two apart.
@@ -64,6 +71,7 @@ The host was a Xeon virtual machine with a load average of 130 to 190, on six co
 | 40 | 62 | 88 | 95 | 91 | 245 | 0.23 | 0.19 |
 
 All slots were on time in both. The model has 70 to 80% of the real CPU time, of which the link emulation takes about 13%, so the constants stay.
+Seven processes on an idle EPYC machine took 0.061 to 0.070 cores, against 0.041 in the model, which omits the syncs and the proposals over HTTP. So a factor should be measured, not taken from a benchmark of the processor.
 **A quota is no slow processor.** The least one is 1 ms, which runs at full speed and covers most wake-ups. So it confirms the throughput, and understates the latency.
 
 ## What still blocks the loop

@@ -114,5 +114,5 @@ The storm on 1,000 processes of one 32-core machine, with the data on ext4. The 
 | Mean steal time, cores | 0.75, 0.01, 0.10 | 0.02, 0.01, 0.01 | 0.02 |
 | Missed slots of `gridpact up`, of about 100 | 66, 66, 79 | 7, 6, 6 | 4 |
 
-The targets of 99.9%, 5.7 cores and no miss in `up` are not met, and the causes are not traced. In the last run, `up` refused its 2nd, 4th, 6th and 8th slots and no later one,
+The targets of 99.9%, 5.7 cores and no miss in `up` are not met; the misses were [traced later](start-on-one-host.md). In the last run, `up` refused its 2nd, 4th, 6th and 8th slots and no later one,
 which looks like a stride at the start. `0e8e1d1a` missed none in two of three runs.
