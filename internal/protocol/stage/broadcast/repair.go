@@ -339,7 +339,8 @@ func (b *Broadcast) pullItem(slot model.Slot, item wire.Item) {
 		}
 		retryAt = b.ctx.Now + policy.GetDelay(roundTrip, retryCount)
 		// If nothing shows that the slot is late, the own link can be down. One attempt then comes as late as can still renew the lease.
-		if lastChance := b.getLeaseEnd() - roundTrip; !isCertificate && state.requestCount == 0 && policy.GetLevel() == 0 && lastChance > b.ctx.Now {
+		lastChance := b.getLeaseEnd() - roundTrip - b.getStateTransferTime(slot)
+		if !isCertificate && state.requestCount == 0 && policy.GetLevel() == 0 && lastChance > b.ctx.Now {
 			retryAt = min(retryAt, lastChance)
 		}
 	}

@@ -2,6 +2,7 @@ package broadcast_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -197,6 +198,23 @@ func TestLastAttemptPrecedesTheEndOfTheLeaseByARoundTrip(t *testing.T) {
 	f.takePulls(leaseEnd-roundTrip-1, wire.ItemDecision)
 	if pulls := f.takePulls(leaseEnd-roundTrip, wire.ItemDecision); len(pulls.To) == 0 {
 		t.Error("no pull, expected one whose answer can still renew the lease")
+	}
+}
+
+func TestLastAttemptAllowsForTheSerializationOfALongOutputState(t *testing.T) {
+	const stateBytes = 120
+	f := newFixture(componenttest.FindLeaf)
+	decide := componenttest.NewDecide(slot, 100, f.Topology.Initial)
+	decide.Value.Output.Encoded = strings.Repeat("\x01", stateBytes)
+	f.Forward(0, f.Learn(decide))
+	roundTrip, path := f.layout.Timing.RoundTrip, f.Schedule.GetOwnPath()
+	transferTime := 2 * (path.GetSerializationTime(stateBytes) - path.GetSerializationTime(0))
+	leaseEnd := (slot + 2).GetStart()
+	f.Stubs.LeaseEnd = f.ConvertToMonotonic(leaseEnd)
+	lastAttemptAt := leaseEnd - roundTrip - transferTime
+	f.takePulls(lastAttemptAt-time.Microsecond, wire.ItemDecision)
+	if pulls := f.takePulls(lastAttemptAt+time.Microsecond, wire.ItemDecision); len(pulls.To) == 0 {
+		t.Errorf("no pull %v before the lease ends, expected one with stateBytes=%d", leaseEnd-lastAttemptAt, stateBytes)
 	}
 }
 

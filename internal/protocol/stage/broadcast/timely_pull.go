@@ -12,8 +12,16 @@ import (
 // getRepairTime returns the time from a pull of the decision of slot to its answer.
 func (b *Broadcast) getRepairTime(slot model.Slot) time.Duration {
 	// The answer can have a verdict and the whole output state, and is serialized by both links.
-	answerBytes := model.TypicalPayloadBytes + len(b.decisions.GetPredecessor(slot).Value.Output.Encoded)
-	return 2*b.schedule.GetLayout(slot).GetPosition(b.ctx.ID).Hop + 2*b.schedule.GetOwnPath().GetSerializationTime(answerBytes)
+	verdictTime := 2 * b.schedule.GetOwnPath().GetSerializationTime(model.TypicalPayloadBytes)
+	return 2*b.schedule.GetLayout(slot).GetPosition(b.ctx.ID).Hop + verdictTime + b.getStateTransferTime(slot)
+}
+
+// getStateTransferTime returns the serialization time, on both links, that the output state adds to the answer to a
+// pull of the decision of slot. It assumes that the state is as long as that of the preceding decision.
+func (b *Broadcast) getStateTransferTime(slot model.Slot) time.Duration {
+	path, stateBytes := b.schedule.GetOwnPath(), len(b.decisions.GetPredecessor(slot).Value.Output.Encoded)
+	typicalTime := path.GetSerializationTime(model.TypicalPayloadBytes)
+	return 2 * (path.GetSerializationTime(model.TypicalPayloadBytes+stateBytes) - typicalTime)
 }
 
 // arrivalHistory holds the offsets from the slot's start at which the tree delivered the last decisions, newest first.
