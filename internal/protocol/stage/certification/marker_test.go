@@ -151,3 +151,22 @@ func TestActionMarkNamesNobodyAndPrecedesTheNamedMark(t *testing.T) {
 		t.Errorf("events=%+v record=%+v, expected one named mark without controllers 5 and 9", events, entry.Record)
 	}
 }
+
+func TestNamedMarkEndsOnlyAWaitForAnActionCertificateThatEndsByTheDueTime(t *testing.T) {
+	const actionTime = 174 * time.Millisecond
+	for notBefore, expectsWait := range map[time.Duration]bool{150 * time.Millisecond: false, 200 * time.Millisecond: true} {
+		f, marker := newMarker()
+		entry := f.DecideWithActionTime(slot, 100, actionTime)
+		f.SetTime(f.Now + time.Millisecond)
+		marker.HandleAction(&wire.ActionCertificate{Slot: slot, NotBefore: notBefore})
+		marker.HandleVerdict(newVerdict(0))
+		expectedTime := slot.GetStart() + actionTime
+		if expectsWait {
+			expectedTime = entry.GetDueBoundary()
+		}
+		if hasTimer := marker.GetNextDue() != model.Never; hasTimer != expectsWait || entry.GetApplyTime() != expectedTime {
+			t.Errorf("not_before=%v: timer=%t apply time=%v, expected %t and %v",
+				notBefore, hasTimer, entry.GetApplyTime(), expectsWait, expectedTime)
+		}
+	}
+}
