@@ -252,24 +252,26 @@ func (e *Engine) observeTime(now model.Instant) {
 	}
 	e.lease.Update()
 	e.isOutputDirty = e.isOutputDirty || wasLive != e.lease.IsLiveAt(now) || step >= time.Millisecond || previous < ctx.Slot.GetStart()
-	e.passDueTimes(step)
+	// After a step, the instant at which the clock passed a due time is unknown. A wall clock that is behind the
+	// protocol time has passed it later, and a slot must be due by both.
+	canBackdate := step < time.Millisecond && ctx.Now <= now.Wall
+	e.passDueTimes(canBackdate)
 	if slot > ctx.Slot || hasGoneBack {
-		// After a step, the instant at which the clock passed the boundary is unknown.
 		enteredAt := ctx.Now
-		if step < time.Millisecond {
+		if canBackdate {
 			enteredAt = max(slot.GetStart(), ctx.Now-elapsed)
 		}
 		e.startSlot(slot, enteredAt)
-		e.passDueTimes(step)
+		e.passDueTimes(canBackdate)
 		e.drainPendingWork()
 	}
 }
 
-// passDueTimes updates the output as of each due time within the entered slot that has passed. After a step of the
-// clock or a long pause, it updates the output only as of the present time.
-func (e *Engine) passDueTimes(step time.Duration) {
+// passDueTimes updates the output as of each due time within the entered slot that has passed. Without canBackdate
+// or after a long pause, it updates the output only as of the present time.
+func (e *Engine) passDueTimes(canBackdate bool) {
 	for dueAt := e.actuation.GetNextDue(); dueAt <= e.ctx.Now; dueAt = e.actuation.GetNextDue() {
-		if step >= time.Millisecond || e.ctx.Now-dueAt >= model.SlotDuration {
+		if !canBackdate || e.ctx.Now-dueAt >= model.SlotDuration {
 			e.isOutputDirty = true
 			return
 		}
