@@ -43,3 +43,21 @@ changes: [{at_slot: 4, remove: {role: acceptor, count: %d}}]`, slotCount, len(re
 		t.Errorf("a removed acceptor sent %.1f datagrams per slot, expected at most %d", mean, maxDatagramsPerSlot)
 	}
 }
+
+// Under a restoration policy, a removed site keeps its last shares. An order for other sites must not keep its load off.
+func TestRemovedSiteFollowsAFallWhileAnotherGroupIsShed(t *testing.T) {
+	t.Parallel()
+	const removedID = 17
+	result := runSimulationWithStatuses(t, parseScenario(t, smallCluster+withoutLoss+`slots: 150
+policy: {restore_step_kw: 30000, restore_interval_s: 4}
+groups:
+  sheddable_kw: [10000]
+  declare: [{name: South, sites: {ids: [1, 2]}}]
+  commands: [{at_slot: 50, action: order, origin: 0, groups: [South], kw: 4000}]
+%schanges: [{at_slot: 12, remove: {ids: [%d]}}]`, writeProposals(t, dayOfSlots, "2,3,60000", "80,3,0"), removedID), sim.Options{})
+	for kilowatts, slots := range map[uint32][2]int{60_000: {8, 80}, 0: {140, 150}} {
+		result.checkStatuses(slots[0], slots[1], "the grid-wide output of every site", func(status *model.Status) bool {
+			return status.Output.Kilowatts == kilowatts
+		})
+	}
+}

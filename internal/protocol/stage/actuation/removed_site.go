@@ -38,14 +38,17 @@ func (e *Exchange) findConfigurationAfterRemoval(peer *wire.PeerOutput) *model.C
 		return nil
 	}
 	shown := a.output.GetOutput()
-	adopted, restoresLoad := current, peer.GetOutput().HasLowerPart(shown) && !shown.HasLowerPart(peer.GetOutput())
+	adopted, restoresLoad := current, peer.GetOutput().HasLowerPart(shown) && peer.Kilowatts <= shown.Kilowatts
 	if last := e.catalog.FindLastMembership(a.ctx.ID); a.output.Slot == 0 {
 		// The equipment's load, the last share and the last policy are unknown. Only 0 kW is no rise, and bypasses no policy.
 		restoresLoad = peer.Kilowatts == 0
 	} else if last != nil && a.output.Epoch <= last.Epoch {
 		state := shedding.DecodeState(a.output.Slot, a.value)
 		if shares.HasRestorationPolicy(&last.Cluster) || state.NeedsCommand() {
-			adopted = last
+			// The level of another group can have risen meanwhile, so only the site's own share tells a fall.
+			share, _ := shares.GetSiteShare(&last.Cluster, a.ctx.ID, peer.GetOutput())
+			shownShare, _ := shares.GetSiteShare(&last.Cluster, a.ctx.ID, shown)
+			adopted, restoresLoad = last, restoresLoad && share <= shownShare
 		} else if _, hasShare := shares.GetShare(&last.Cluster, a.ctx.ID, a.output.Kilowatts); hasShare {
 			restoresLoad = true
 		}
