@@ -48,7 +48,8 @@ Six new seeds, 8801 to 8806, had all slots on time, a slowest shed of 279 to 282
 
 At 10,000 sites, the change was in force after 10.8 s, and no site was counted out. But 14 sites were fenced in one slot of the preparation.
 The one that was traced had its decision on time, in a slot whose roster raised the action time, and renewed its lease 11 ms after its end.
-The likely cause is a lost roster at their relay, and a late repair. That is not confirmed. 64% of the slots were on time.
+The likely cause is a lost roster at their relay, and a late repair. That is not confirmed. 64% of the 80 slots were on time.
+Without the change, 96% of 50 slots were, and nobody was fenced. So the change still contributes, probably because each hop waits for the slice of a task.
 
 What failed:
 
