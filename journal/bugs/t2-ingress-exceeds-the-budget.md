@@ -19,6 +19,8 @@
 ## What remains
 
 - A head can get more offers than `getHeadLoad` allows for: `offers-exceed-a-heads-budget` in testdata/known.
+  With two zones and 130 slots, that scenario failed in 6 of 40 seeds before 795ba0f1a, and in none from there on. That commit
+  only spreads the committee, and so moves the roles. With three zones, it fails in 6 of 40 seeds again, and in 18 of 40 with the 400 slots that it has now.
 - Where every slot gathers, the roles of three slots can overlap on one link. Fetches of history after a restart add to that.
 - Of the five listed runs, 9405151 and 9600819 still fail, by 4 datagrams and by 1.
 

@@ -2,9 +2,9 @@
 name: offers-exceed-a-heads-budget
 controllers: 35
 max_faults: 3
-zones: 2
+zones: 3
 depth: 2
-slots: 130
+slots: 400
 seed: 3260
 link: {rate_kbit_s: 1000, delay_ms: 5, jitter_ms: 2, loss_percent: 0, budget_per_slot: 48}
 link_overrides: [{target: {zone: random}, declared: true, delay_ms: 100}, {target: {every: 2, offset: 0}, declared: true, delay_ms: 25}]
