@@ -7,7 +7,9 @@
 - **Test:** `TestLastAttemptAllowsForTheSerializationOfALongOutputState`.
 - **Cost,** derived: the outage must end earlier by that time, which is about 2 ms at 1 Mbit/s with 120 bytes of state.
 
-## What remains
+## What remains (LP1)
 
 With seed 26, a site is still fenced, as it is at 8e107f50. Its decision would have arrived at 101 ms, just as an outage
 began, and its lease ended at 215 ms. The 14 ms after the outage are less than the round trip of a pull.
+That is 1 of the seeds 11 to 34, both at 8e107f50 and before the fix. With 60 outages of 100 ms that begin at 100 ms, 6 of 7 seeds
+have a fence, as do 3 of 3 at 8e107f50: `TestKnownIssueOutageBeforeALongDecisionEndsALease`. A longer lease was not tried.
