@@ -47,3 +47,7 @@ Both rules are deleted now, with the slot that the state kept for them.
 
 The cost: a site whose offers are all lost, or more than an instance later than scheduled, raises nothing until one arrives or the roster records its delay.
 It repeats the offer in every slot, and with a confirmation count of 1 its write stays unconfirmed meanwhile.
+
+A review found that this lost the requests of a site at 700 to 900 ms, which the census had served after 5.5 s: the roster records at most 440 ms.
+A site at that limit now takes the longest lead, and its request is shed after 1.7 s. From 1,000 ms on, neither version sheds it.
+Carrying offers of any age into the next instance was rejected: one delayed datagram could then raise the output after its withdrawal was confirmed.

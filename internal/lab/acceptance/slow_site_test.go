@@ -2,10 +2,13 @@ package acceptance_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/mistral-grid/gridpact/internal/lab/sim"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 // slowSiteScenario has one site on a long link. Every site proposes a new value in each slot, and no offer is lost.
@@ -49,4 +52,18 @@ func TestProposalsCountWhileASlowLinkRecovers(t *testing.T) {
 	if result := runSimulation(t, source, sim.Options{}); result.HighestFraction < 1 {
 		t.Errorf("highest_fraction=%v, expected 1", result.HighestFraction)
 	}
+}
+
+// A roster records at most 440 ms, so site 7 is the only one whose offers are later than scheduled.
+func TestRequestIsShedFromALinkBeyondTheLongestRecordedDelay(t *testing.T) {
+	t.Parallel()
+	const kilowatts = 50_000
+	path := filepath.Join(t.TempDir(), "proposals.csv")
+	testutil.RequireNoError(t, os.WriteFile(path, fmt.Appendf(nil, "slot,controller,setpoint_kw\n0,3,0\n80,7,%d\n", kilowatts), 0o600))
+	result := runSimulation(t, parseScenario(t, `controllers: 21
+max_faults: 4
+slots: 110
+proposals: {pattern: file, path: %q, slot_count: 345600}
+faults: [{at_slot: 10, action: link_change, target: {ids: [7]}, link: {delay_ms: 800}}]`, path), sim.Options{})
+	testutil.RequireEqual(t, "last output kW", result.slots[len(result.slots)-1].OutputKilowatts, kilowatts)
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
 	"github.com/mistral-grid/gridpact/internal/protocol/model/timeconst"
+	"github.com/mistral-grid/gridpact/internal/protocol/rules/roster"
 )
 
 const (
@@ -106,6 +107,10 @@ func (b *builder) deriveOfferDeadlines(hopLimit time.Duration) (latest time.Dura
 		if position.Lead = 0; position.IsSlow && position.Hop > hopLimit {
 			// The offer can queue behind the leaf's acknowledgement and its copies.
 			position.Lead = min(position.Hop-b.Timing.Hop+path.getBurst(1+maxCopies), timeconst.MaxCutOffLead)
+			// The link can be longer than the roster can state, and an offer that is over an instance late is lost.
+			if time.Duration(b.links.GetSlowdown(b.occupants[index]).Delay)*roster.DelayUnit >= roster.MaxDelay {
+				position.Lead = timeconst.MaxCutOffLead
+			}
 		}
 		position.OfferDeadline = b.getOfferDeadline(b.listOfferSources(position), path)
 	}
