@@ -11,12 +11,14 @@ import (
 
 func TestKnownIssueLongValuesUnderAStrideStartABacklog(t *testing.T) {
 	t.Parallel()
-	// About one seed in 80 fails, and the search ends at the first.
-	const firstSeed, lastSeed, minValidFraction, strideMs = 61, 300, 0.9, 500
+	// About seven seeds in ten fail, and the search ends at the first.
+	const firstSeed, lastSeed, minValidFraction, strideMs = 1, 20, 0.9, 500
 	source, err := scenario.Load("testdata/long-values-under-a-stride.yaml")
 	testutil.RequireNoError(t, err)
 	// With the scenario's narrow trunks, repairs stay within the zones, and none of 110 seeds had such a backlog.
 	source.TrunkKbitPerSecond = 3600
+	// The crash of round 1's coordinators causes the third round, which is otherwise rare.
+	source.Faults = parseScenario(t, smallCluster+"slots: 50\nfaults: [{at_slot: 8, action: coordinator_chain, count: 5, duration_ms: 2000}]").Faults
 	hasBacklog := false
 	for source.Seed = firstSeed; source.Seed <= lastSeed && !hasBacklog; source.Seed++ {
 		result := runSimulation(t, source, sim.Options{})
