@@ -67,7 +67,8 @@ func (l *Layout) HasPosition(id model.NodeID) bool {
 	return int(id) < len(l.positions) && l.positions[id] != 0
 }
 
-// GetIndex returns the index of a controller's position. Without HasPosition, it is that of the last leaf, which suffices for timing and routing.
+// GetIndex returns the index of a controller's position. Without HasPosition, it is the last index, which suffices
+// for timing. That position is a leaf, or in a small cluster possibly a head without children.
 func (l *Layout) GetIndex(id model.NodeID) int {
 	if !l.HasPosition(id) {
 		return len(l.Positions) - 1

@@ -154,7 +154,9 @@ func (b *Broadcast) repeatAction(id model.NodeID, slot model.Slot) {
 	if previous == nil || previous.action == nil || b.ctx.Now > slot.GetStart()+previous.action.ActAt {
 		return
 	}
-	if position := layout.GetPosition(id); position.CanHaveOutages && !position.IsNarrow &&
+	// A removed controller is given the last position. In a small cluster that can be a head, which has no parent.
+	position := layout.GetPosition(id)
+	if position.CanHaveOutages && !position.IsNarrow && !position.IsHead() &&
 		b.schedule.GetOccupant(slot, layout, position.Parent) == b.ctx.ID {
 		b.ctx.Send(id, b.schedule.GetClass(slot), previous.action)
 	}

@@ -42,6 +42,22 @@ func TestNextDecisionRepeatsTheActionCertificateOnLinksWithOutages(t *testing.T)
 	}
 }
 
+func TestDecisionForARemovedControllerHasNoActionCertificateIfTheLastPositionIsAHead(t *testing.T) {
+	const size, removedID = 3, 3
+	cluster := model.NewCluster(size, 1, 3)
+	cluster.Link.LossPercent = 1
+	f := newFixtureIn(overlay.NewTopology(cluster), 0)
+	if !f.layout.GetPosition(removedID).IsHead() {
+		t.Fatalf("position=%+v, expected a head", f.layout.GetPosition(removedID))
+	}
+	f.HandleAction(1, &wire.ActionCertificate{Slot: slot - 1, ActAt: f.layout.Timing.ActionTime})
+	componenttest.TakeSent[wire.Message](f.Fixture)
+	f.Announce(f.Decide(slot, 100), 0, removedID)
+	if sent := componenttest.TakeSent[*wire.ActionCertificate](f.Fixture); slices.Contains(sent.To, removedID) {
+		t.Errorf("certificates to %v, expected none to id=%d", sent.To, removedID)
+	}
+}
+
 func TestLaterDecisionEndsTheWaitForTheNextPullOfAnActionCertificate(t *testing.T) {
 	for lossPercent, canHaveOutages := range outageCases {
 		topology := newLongLinkTopology(lossPercent)
