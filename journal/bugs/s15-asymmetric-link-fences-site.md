@@ -53,6 +53,9 @@ The first two have no step fault: the time source removes the error of a fast or
 So does seed 1200118 with `--max-controllers 16`, which is `restart-during-a-wrong-clock-step` in testdata/known. A site on links of 100 ms restarts while its clock is 58 ms ahead, and the clock is then corrected.
 Its output is invalid for about 48 ms before each change, which shrinks by 1 ms in 10 s. That fails with 12 of 12 seeds, and with 0 of 6 without the restart and the full disk.
 
+Two more files in testdata/known have the same symptom, and are listed under S15 without a trace. `clock-drifts-on-an-lte-link` fails with 20 of 20 seeds: two clocks lose 40 ms, and are corrected.
+`clock-steps-on-undeclared-long-links` fails with 5 of 20, with 2 of 20 if its clock steps are the only faults, and with none without them.
+
 **Tried and dropped:** a new frame every 2 s while a former reading remains. The scenarios of 32000406 and 51000213 still failed with 11 and 15 of 21 seeds, the same ones.
 Their frames reach about 90 and 32 ms to each side, and the steps were 52 and 27 ms. So a link of 10 ms can be too slow to prove a correction.
 

@@ -1,3 +1,4 @@
+# TR1: although each instance between them was decided within
 controllers: 4
 depth: 2
 link:

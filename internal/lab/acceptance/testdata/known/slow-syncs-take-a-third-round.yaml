@@ -1,4 +1,4 @@
-# promise 3, slot 139: controller 2 decided in round 3, expected 1 to 2 with f=0 and no datagram lost or late
+# TR1: decided in round 3
 name: campaign-91193
 controllers: 4
 max_faults: 0

@@ -1,3 +1,4 @@
+# TR1: had not decided at
 controllers: 3
 depth: 7
 faults:
