@@ -218,6 +218,7 @@ These are model-labelled.
 - [Review of the recovery fixes, their tests and their limits](review-of-recovery-fixes.md)
 - [Review of the limits that the docs state since 55b1d67d](review-of-stated-limits.md)
 - [Review of the action deadline and the register of inhibits](review-of-the-deadline-and-the-register.md)
+- [Review of cells, groups and substitutes](review-of-cells-groups-and-substitutes.md)
 
 ## Bugs
 
