@@ -1,6 +1,6 @@
 # Review of cells, groups and substitutes
 
-This review is model-labelled. Its author wrote none of the code from 8e107f50 to 142909591, which it covers. Feeder groups came later, and are not reviewed.
+This review is model-labelled. Its author wrote none of the code from 8e107f50 to 6f46affc7, which it covers. Feeder groups came later, and are not reviewed.
 "Run" means simulated, unless it says otherwise.
 
 ## Bugs
@@ -33,12 +33,17 @@ All were read. The last column says what was also run.
 | The tests of the census's raise are deleted | With their mechanism. New tests require that the write stays unconfirmed, and that a withdrawn request is never shed | |
 | `TestEngineMemoryIsBoundedUnderArbitraryMessages` | The sum of its limits rose from 150 to 176 KiB. A leak outside the topology has less room than before, and one inside it 6 kB | |
 | The busiest link of `metro-core`: 240 instead of exactly 163 | **Looser:** a rise of up to 47% would pass. The excess itself remains an expected failure | |
-| The expected failure N996 uses wider trunks and 240 seeds | Valid. At one failing seed in 80, about one change of the draws in 20 will leave none, and fail the test | |
+| The expected failure N996 uses wider trunks and a crash of the coordinators | Valid, with the same limit. The crash causes the third round that the known issue names | |
+| The expected failures T2, with three zones, and LP1 | Valid. T2's rule is unchanged, and LP1 is new | |
+| `run` and `up` start to measure after the stride of their start | The wait is bounded, and the checker's rules are unchanged. **The figures no longer include those seconds** | |
+| The two tests of prefetches | As strict for the results. They no longer show that a second request starts no second job, which the engine now ensures | |
 | The process audit sets `acceptor_timeout_ms: 0` | As strict as before, but **it no longer runs the default**. Only scripts cover substitutes on real processes | |
 | The seal's search and model with a bare majority | Stricter: more sizes, and a broken variant that must fail | |
 | Pull counts, the wait for late offers, duplicates, flows, new columns and keys, the campaign's capacity of hubs | They follow their designs | |
 
-Four seeds of FL3 were closed only because the draws had changed. That is no fix, and their causes remain unknown. CAMPAIGN
+Four seeds of FL3 were closed only because the draws had changed. That is no fix, and their causes remain unknown.
+On new seeds, the campaigns failed in 1 of 1,500 runs with feeders ([FL4](bugs/fl4-opening-across-a-short-release.md)), 1 of 300 with groups ([TR1](bugs/tr1-small-clusters-on-slow-links-and-disks.md)) and 0 of 150 with edge sites.
+Both failures also occur at 8e107f50.
 
 ## Mechanisms
 
@@ -47,7 +52,8 @@ Four seeds of FL3 were closed only because the draws had changed. That is no fix
 | Substitutes | A seal needs one more reply for each restarted acceptor, and cannot be abandoned. So an automatic change could stop a cluster that a bare majority kept running | Refuted. Only a restart after the seal counts, and that stops such a cluster anyway. 72 pairs of runs with 3 to 5 of 11 acceptors dead, and a restart, an empty disk or a pause around the change: no violation, and the longest outage was at most one slot longer with substitutes |
 | | Two handovers lose an inhibit, a row or an order | Not found in 24 runs with feeders and an empty disk, or in 24 with groups. The group campaign has no substitutes |
 | Cut-off leads of three slots | A request that was offered early survives a release. The campaign draws no link that needs such a lead | Not found in 191 runs with one site at 150 to 400 ms, with releases, orders, crashes and a link that recovers. In 49 more, at 480 ms, that site stayed fenced, because a roster can record only 440 ms |
-| Only an offer raises the floor | A site whose offers are always late is never served | **Confirmed, beyond the 440 ms that a roster can record.** One of 21 sites gets a longer link, and proposes. At 100 to 600 ms its request is shed sooner than in f25f110d. At 700 to 900 ms it is never shed, although at 700 ms the site holds leases; f25f110d took 5.5 s. One seed each. The guarantees now state the limit. A collector would have to carry an offer over more than one instance |
+| Only an offer raises the floor | A site whose offers are always late is never served | **Confirmed beyond the 440 ms that a roster can record, and fixed.** One of 21 sites gets a longer link, and proposes. At 100 to 600 ms its request is shed sooner than in f25f110d. At 700 to 900 ms it was never shed, although at 700 ms the site held leases; f25f110d took 5.5 s. Since such a site takes the longest lead, it takes 2 s. One seed each |
+| A named mark ends the wait for an action certificate's `NotBefore` | The test trusts the wall clock until the due time, but a tolerated step can come in between | **Open.** After a step of 23 ms on a link of 12 ms, a site applied 1.4 ms before its frame proved that the leases had ended. They had truly ended 21 ms earlier. A real overlap needs a frame that is also at least 25 ms too wide on one side, and was not produced |
 | Commands for groups | A delayed or repeated command undoes a newer one, or gets a false reply | Read only, beside the runs above. None found |
 | Cells | The standby's report overlaps the active hub's, or ends a lease early | Read only. Reports pass through the existing tally, and no hub grants a lease |
 | Roaming and forwarding | A replay moves an address, or a hub alters a datagram | Read only. A replay within the freshness window can move an address until the next datagram, which costs time only. The inner datagram has its own tag |

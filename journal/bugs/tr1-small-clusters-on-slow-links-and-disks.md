@@ -11,3 +11,4 @@ The campaign found these. Each concerns timing alone. `gridpact sim FILE` runs t
 | [A change of the committee](tr1-third-round-in-a-committee-change.yaml) | A slot without a fault takes three rounds | No coordinator proposed in round 1, under a stride around the change. It was found with load groups (3 of 20 seeds), and fails without them too (2 of 20). Not traced further |
 
 The first three fail on 20, 15 and 15 of 20 seeds, and are expected failures in CI. The last two are too rare for that.
+| [Narrow links](tr1-invalid-on-narrow-links.yaml) | One of five outputs is invalid for 1.2 s, long after the faults | All links have fallen to an undeclared 128 kbit/s. It fails on 2 of 8 seeds, and on 3 of 8 at 8e107f50. Not traced |
