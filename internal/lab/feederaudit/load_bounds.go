@@ -58,7 +58,9 @@ func (a *Auditor) recordLoad(f *feederState) {
 	}
 	// A command to open fixes the load, and only a lost disk loses it.
 	isLatched := f.isCommandedOpen() && f.previous.isCommandedOpen() || f.IsOpen && !f.IsOpenedByTrip
-	if !f.IsMetered || !hasReading && !isLatched || f.site.DiskLossAt+a.getCommandDelay() > now {
+	// A restarted site takes a contact that is stuck at closed for a closing, and the meter's offset for its lag.
+	looksReclosed := f.IsOpen && f.Contact == equipment.ContactFalseClosed && f.site.StartedAt > f.MovedAt
+	if !f.IsMetered || !hasReading && !isLatched || looksReclosed || f.site.DiskLossAt+a.getCommandDelay() > now {
 		f.mayBeEstimated = true
 	}
 }
