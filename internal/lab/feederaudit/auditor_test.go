@@ -8,6 +8,7 @@ import (
 	"github.com/mistral-grid/gridpact/internal/lab/equipment"
 	"github.com/mistral-grid/gridpact/internal/lab/meritorder"
 	"github.com/mistral-grid/gridpact/internal/protocol/model"
+	"github.com/mistral-grid/gridpact/internal/testutil"
 )
 
 const (
@@ -425,4 +426,16 @@ func TestStrandedLoadMustBeOff(t *testing.T) {
 		}, "20001 kW as shed or stranded"},
 		"exact totals": {func(f *fixture) { f.auditor.CountsAbsentSites = true }, ""},
 	})
+}
+
+// FL4. During an outage, a release can take effect through a vote that is never decided. It strands an inhibited feeder.
+func TestKnownIssueUndecidedReleaseFailsTheAudit(t *testing.T) {
+	f := newFixture()
+	f.inhibitFeeder(0)
+	f.HasOutput = false
+	f.runFor(time.Second)
+	f.HasOutput = true
+	f.strandLoad()
+	f.runFor(4 * time.Second)
+	testutil.ExpectFailure(t, "FL4", "reports replaced load", strings.Contains(f.problem, "working breakers"), true, false)
 }

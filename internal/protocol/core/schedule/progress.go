@@ -24,6 +24,15 @@ func (s *Schedule) NeedsCommitteeRoster(members *roster.Roster) bool {
 		members != nil && members.GetName().Stride < s.Overload.GetMinStride()
 }
 
+// HasMissedFailedRoster is NeedsCommitteeRoster for the roster of baseSlot, if that has arrived too late in a stall to
+// become the newest. The controller must agree with the coordinators that had it in time: two coordinators that
+// propose different rosters decide nothing while the third is down.
+func (s *Schedule) HasMissedFailedRoster(members *roster.Roster, baseSlot model.Slot) bool {
+	_, newestSlot := s.Decisions.GetNewestRoster()
+	isMissed := 0 < newestSlot && newestSlot < baseSlot && baseSlot < s.ctx.Slot-s.GetStaleAge()
+	return isMissed && members != nil && !members.GetName().HasCommitteeRoles() && s.Overload.HasRingFailed()
+}
+
 // CanCertify reports whether the newest roster lists enough controllers for a certificate.
 func (s *Schedule) CanCertify() bool {
 	return len(s.newest.OmitInTransition(s.newest.Unlisted)) <= s.Topology.Cluster.MaxExcluded

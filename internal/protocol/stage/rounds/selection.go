@@ -309,7 +309,7 @@ func (c *Coordinator) selectRoster(slot model.Slot, state *coordinatorSlot, epoc
 	}
 	// If the committee is far slower than the roster says, no acknowledgement round may ever end in time to correct that.
 	// The few promises that reach a prepared ballot come from the slowest acceptors, and say nothing about the rest.
-	needsCommittee := c.schedule.NeedsCommitteeRoster(members)
+	needsCommittee := c.schedule.NeedsCommitteeRoster(members) || c.schedule.HasMissedFailedRoster(members, base.Slot)
 	measured, hasQuorum := c.getCommitteeSlowdown(state.slowdowns), len(state.slowdowns) >= c.schedule.Topology.Quorums.Majority
 	if members != nil && members.Digest == epoch.Topology.Initial.Digest && (!hasQuorum || !c.isScheduleWrong(slot, members, measured)) {
 		if !needsCommittee {
