@@ -53,7 +53,7 @@ Both failures also occur at 8e107f50.
 | | Two handovers lose an inhibit, a row or an order | Not found in 24 runs with feeders and an empty disk, or in 24 with groups. The group campaign has no substitutes |
 | Cut-off leads of three slots | A request that was offered early survives a release. The campaign draws no link that needs such a lead | Not found in 191 runs with one site at 150 to 400 ms, with releases, orders, crashes and a link that recovers. In 49 more, at 480 ms, that site stayed fenced, because a roster can record only 440 ms |
 | Only an offer raises the floor | A site whose offers are always late is never served | **Confirmed beyond the 440 ms that a roster can record, and fixed.** One of 21 sites gets a longer link, and proposes. At 100 to 600 ms its request is shed sooner than in f25f110d. At 700 to 900 ms it was never shed, although at 700 ms the site held leases; f25f110d took 5.5 s. Since such a site takes the longest lead, it takes 2 s. One seed each |
-| A named mark ends the wait for an action certificate's `NotBefore` | The test trusts the wall clock until the due time, but a tolerated step can come in between | **Open.** After a step of 23 ms on a link of 12 ms, a site applied 1.4 ms before its frame proved that the leases had ended. They had truly ended 21 ms earlier. A real overlap needs a frame that is also at least 25 ms too wide on one side, and was not produced |
+| A named mark ends the wait for an action certificate's `NotBefore` | The test trusts the wall clock until the due time, but a tolerated step can come in between | **Fixed:** the test now uses only the frame and the tolerance. After a step of 23 ms on a link of 12 ms, a site applied 1.4 ms before its frame proved that the leases had ended. They had truly ended 21 ms earlier. A real overlap needs a frame that is also at least 25 ms too wide on one side, and was not produced |
 | Commands for groups | A delayed or repeated command undoes a newer one, or gets a false reply | Read only, beside the runs above. None found |
 | Cells | The standby's report overlaps the active hub's, or ends a lease early | Read only. Reports pass through the existing tally, and no hub grants a lease |
 | Roaming and forwarding | A replay moves an address, or a hub alters a datagram | Read only. A replay within the freshness window can move an address until the next datagram, which costs time only. The inner datagram has its own tag |

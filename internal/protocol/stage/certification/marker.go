@@ -101,9 +101,10 @@ func (m *Marker) UsePendingAction(slot model.Slot) {
 	}
 	certificate := state.pendingAction
 	// After a named mark, the certificate only sets the instant, which is not before the due time. A wait that ends
-	// by then would change nothing, and cost a wake-up.
+	// by then would change nothing, and cost a wake-up. The wall clock can still step as far ahead as the frame permits.
 	notBefore := slot.GetStart() + certificate.NotBefore
-	if entry.Level > 0 && m.ctx.ConvertToProtocolTime(m.frame.GetLatestAt(notBefore)) <= entry.GetDueTime() {
+	earliestDueAt := m.frame.GetEarliestAt(entry.GetDueTime() - timeconst.ClockTolerance)
+	if entry.Level > 0 && m.frame.GetLatestAt(notBefore) <= earliestDueAt {
 		m.CancelTimer(timerAction, slot)
 	} else if m.deferUntil(notBefore, timerAction, slot) {
 		return

@@ -154,7 +154,10 @@ func TestActionMarkNamesNobodyAndPrecedesTheNamedMark(t *testing.T) {
 
 func TestNamedMarkEndsOnlyAWaitForAnActionCertificateThatEndsByTheDueTime(t *testing.T) {
 	const actionTime = 174 * time.Millisecond
-	for notBefore, expectsWait := range map[time.Duration]bool{150 * time.Millisecond: false, 200 * time.Millisecond: true} {
+	// A tolerated step of the wall clock can bring the due time before 165 ms.
+	for notBefore, expectsWait := range map[time.Duration]bool{
+		150 * time.Millisecond: false, 165 * time.Millisecond: true, 200 * time.Millisecond: true,
+	} {
 		f, marker := newMarker()
 		entry := f.DecideWithActionTime(slot, 100, actionTime)
 		f.SetTime(f.Now + time.Millisecond)
