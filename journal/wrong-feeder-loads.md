@@ -51,6 +51,6 @@ Seeds 101861, 102402, 102616 and 103119 of FL3 passed once the rows for absent s
 | 210425 | No slot was decided for 30 s, with one of three acceptors down. One acceptor got the last decision before its roster, which so never became its newest. Only the other one replaced that roster in the stall, so they proposed different values in every round | A stale roster that is newer than the coordinator's own is replaced too. Service returns after 3.5 s (simulated). The first guess, a missed decision, was wrong |
 | 232001, 234388 | The audit required a breaker as pending that had been open since before a lost disk. It does not move, so it looks like a failed one until the cyclic report | The audit waits for that report |
 | 250341 | The audit required the measured load of a feeder whose contact is stuck at closed, after two restarts. It looks like a closed one with a lagging meter | The audit accepts the estimate |
-| 233891 | A release was part of a vote that the next slot continued, but no slot decided it. The audit did not see the end of the order, and required an inhibited feeder as shed | Open (FL4). Accepting that after each outage would also excuse the lost rows of a restart |
+| 233891 | A release was part of a vote that the next slot continued, but no slot decided it. The audit did not see the end of the order, and required an inhibited feeder as shed | Open (FL5). Accepting that after each outage would also excuse the lost rows of a restart |
 | 235096, 240354 | Three sites, of which one has an empty disk while another is cut off. The first slots after the repair exceed the bound of the rounds | Not traced; listed with T1 |
 | 221737 | One site was sent 33 datagrams for a budget of 32 | Not traced; listed with T2. Other seeds of that scenario show it too |

@@ -428,7 +428,7 @@ func TestStrandedLoadMustBeOff(t *testing.T) {
 	})
 }
 
-// FL4. During an outage, a release can take effect through a vote that is never decided. It strands an inhibited feeder.
+// FL5. During an outage, a release can take effect through a vote that is never decided. It strands an inhibited feeder.
 func TestKnownIssueUndecidedReleaseFailsTheAudit(t *testing.T) {
 	f := newFixture()
 	f.inhibitFeeder(0)
@@ -437,5 +437,5 @@ func TestKnownIssueUndecidedReleaseFailsTheAudit(t *testing.T) {
 	f.HasOutput = true
 	f.strandLoad()
 	f.runFor(4 * time.Second)
-	testutil.ExpectFailure(t, "FL4", "reports replaced load", strings.Contains(f.problem, "working breakers"), true, false)
+	testutil.ExpectFailure(t, "FL5", "reports replaced load", strings.Contains(f.problem, "working breakers"), true, false)
 }
