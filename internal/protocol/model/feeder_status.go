@@ -39,7 +39,7 @@ type FeederReading struct {
 	IsBreakerWithdrawn bool
 }
 
-// FeederState is the state of a feeder at its site. docs/feeders.md has the transitions.
+// FeederState is the state of a feeder at its site. docs/reference/feeders.md has the transitions.
 type FeederState uint8
 
 // Feeder states.
