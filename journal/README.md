@@ -134,6 +134,7 @@ the code of its time, so its figures, package names and rules can be outdated. T
 ### Pages and reports
 
 - [The dashboards and the report](pages.md)
+- [A manual that an operator can follow](manual.md)
 - [The fleet view](fleet-view.md)
 - [What absent sites shed](balance.md)
 - [The record of outputs](record.md)
