@@ -32,6 +32,11 @@ It cannot find a lost sentence without such a token, or one whose number occurs 
 The commands for an inventory, orders by area, a lost disk, a lost zone and a mass loss ran once, on 40 real processes over loopback. The console examples of the commissioning page are from that run.
 The steps for a new host, and for installation, come from the existing pages, and were not run again.
 
+A model-labelled review by a second reader compared the old and new text, and ran most commands of the new pages on six real processes over loopback.
+It restored cut warnings (a failed breaker keeps its `open`; a move needs the feeder's `id`) and the clients' rule for redirects. It corrected three procedures:
+the disk's steps waited for `live and armed` before `maintenance off`, the host's steps led to `resume`, and commissioning combined feeders with load groups, which `init` refuses.
+It ran no installation, no start of a new host, no mass loss and no cluster with feeders. The changelog's cut entries were checked against the other pages by keyword only.
+
 ## What remains
 
 - No reader who has only the manual has tried the new pages, and CI does not run their examples.
