@@ -122,3 +122,8 @@ In 2,214 of 2,999 changes, the last one acted within 5 ms of 90% of the controll
   [Noisy hosts on long links](noisy-long-links.md) has since reproduced it, and the datagrams below.
 - **The storm's slowest actions exceed the 500 ms that undisturbed sites should have.** One machine runs 100 controllers, and `max_excluded` is 60, so a stall of one machine delays the certificate. The replayed storm has a limit of 200.
 - **Datagrams rose by 57%,** which is far more than in the simulator. Most controllers probably pull a late certificate.
+
+## The bad day
+
+The question: do the simulated gains on the bad day hold with 2,500 real processes on separate, noisy machines?
+One host cannot answer it: it lacks the cores, and its stalls hit all controllers at once.
