@@ -64,7 +64,7 @@ A bottleneck that nobody declares, and that shows only as delay, no longer adds 
 
 ## What remains
 
-**No real run has checked this.** The next one should keep each slot's roster.
+**[Real runs](separate-machines.md#why-national-acts-late) have since checked this.** `national` had no stride, and shed after 459 to 779 at the median. Stalls are still recorded as slow links, and not only a host's first two.
 
 **Stalls can be recorded as slow links.** The real storm acted at 305, 430, 463 and 651 in many slots each, although spare time ends at 299. `national` acted at 1,000 to 1,500 without a stride, and at 1,500 under one.
 That fits a scheduled L of 2 to 4. Its first decisions took 133, against 174 with the jitter above, so single links are more probable than a slowdown of all.

@@ -127,3 +127,182 @@ In 2,214 of 2,999 changes, the last one acted within 5 ms of 90% of the controll
 
 The question: do the simulated gains on the bad day hold with 2,500 real processes on separate, noisy machines?
 One host cannot answer it: it lacks the cores, and its stalls hit all controllers at once.
+
+**The times to shed and the validity hold. The slots on time do not: no run reached 97% at the wired sites.** Nearly all late sites were on machines that stalled.
+`national` now sheds in 459 to 779 ms instead of 1,300, which still misses its 410. No run had a violation, and none of the new build had a stride.
+
+Each run had 25 machines of 8 cores, with one zone of 100 controllers on each, and the method above. The network added a round trip of at least 2 ms.
+`bad-day` is `scenarios/harsh/bad-day.yaml` with `kill` for `power_loss`, and without its `simulator` key. **So these runs have no gateway CPUs, slow flash or clock offsets.**
+`bad-day-edge` also has `edge: true` on the LTE links. Runs 1 and 2 used `142909591`. Run 3 used `eed0001b7`, with a patch that printed each draft of a roster.
+f25f110d ran directly after run 2, with its seed. The machines' noise changed from run to run.
+
+### Results
+
+Times are ms. Pairs of times are the median and the slowest. Figures in bold miss their target. The simulated columns have the seed of run 1, and no host delays.
+
+| `bad-day` | Target | Simulated | Run 1 | Run 2 | Run 3 | f25f110d |
+|---|--:|--:|--:|--:|--:|--:|
+| Seed | | 99721 | 99721 | 99722 | 99728 | 99722 |
+| Steal time of each slot's worst machine, mean, in cores | | | 4.6 | 2.1 | 3.5 | 3.8 |
+| Longest host delay | | | 473 | 236 | 477 | 2,825 |
+| Slots on time at all 1,250 wired sites of 2 Mbit/s | 97% | 100% | **61.5%** | **96%** | **74.5%** | **29%** |
+| The same at all 250 of 50 Mbit/s | 97% | 100% | **83.5%** | 98.5% | **87%** | **36.5%** |
+| Time to shed | 650; 1,200 | 470; 470 | 475; 712 | 469; 694 | 469; 719 | **2,473; 10,750** |
+| Valid outputs | 99% | 99.99% | 99.98% | 99.99% | 99.97% | **83.9%** |
+| Outputs differ, in all | | 2 | 444 | 111 | 579 | 9,454 |
+| Undisturbed pairs of a slot and a site, LTE included | | | 93.0% | 99.0% | 96.8% | Not recorded |
+| Of those, on time; valid | | | 99.85%; 99.99% | 99.91%; 99.99% | 99.88%; 99.99% | |
+| Their time to shed | | | 470; 712 | 469; 694 | 469; 477 | |
+| Depth 2, median | | 1,942 | 2,566 | 5,943 | 6,069 | 6,093 |
+| Slots with a healthy site counted out | | 0 | 0 | 1 | 22 | 95 |
+| Datagrams per slot; cores | | 11,662 | 13,478; 20.7 | 12,085; 17.0 | 12,505; 18.3 | 15,853; 37.3 |
+
+| `bad-day-edge` | Target | Simulated | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|--:|--:|
+| Seed | | 99723 | 99723 | 99724 | 99729 |
+| Steal time of each slot's worst machine, mean, in cores | | | 4.0 | 3.0 | 3.0 |
+| Longest host delay | | | 671 | 891 | 501 |
+| Slots on time at all 1,250 wired sites of 2 Mbit/s | 97% | 100% | **73.5%** | **88.5%** | **86.5%** |
+| The same at all 250 of 50 Mbit/s | 97% | 100% | **90.5%** | 97% | **96%** |
+| Time to shed | 650; 1,200 | 346; 596 | 495; 798 | 375; 454 | 360; 478 |
+| Valid outputs | 99% | 99.98% | 99.82% | 99.93% | 99.97% |
+| Outputs differ, in all | | 191 | 863 | 226 | 269 |
+| Undisturbed pairs | | | 95.2% | 97.6% | 97.6% |
+| Of those, on time; valid | | | 99.88%; 99.88% | 99.87%; 99.98% | 99.83%; 99.98% |
+| Their time to shed | | | 471; 772 | 361; 454 | 360; 478 |
+| Datagrams per slot; cores | | 11,224 | 13,016; 22.5 | 12,728; 20.5 | 12,583; 19.3 |
+
+| `national` | Target | Simulated | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|--:|--:|
+| Seed | | 99725 | 99725 | 99726 | 99727 |
+| Steal time of each slot's worst machine, mean, in cores | | | 3.5 | 5.0 | 2.7 |
+| Longest host delay | | | 382 | 872 | 169 |
+| Slots on time at all 1,250 wired sites of 1 Mbit/s | 99.9% | **99.6%** | **0%** | **0%** | **0%** |
+| Time to shed | 410; 450 | 406; 406 | **588; 779** | **779; 1,581** | **459; 599** |
+| Valid outputs | 99.9% | **99.80%** | 99.98% | **99.83%** | 99.97% |
+| Outputs differ, in all | 70 | 3 | **367** | **3,174** | **230** |
+| Undisturbed pairs | | | 91.6% | 87.0% | 95.8% |
+| Of those, on time; valid | | | 13%; 99.98% | 10%; 99.99% | 26%; 99.98% |
+| Their time to shed | | | 588; 779 | 707; 1,108 | 433; 599 |
+| Datagrams per slot; cores | | 14,171 | 18,837; 19.2 | 20,024; 22.2 | 18,133; 16.9 |
+
+A healthy site lacked one change in run 1 of `bad-day-edge`, and one in run 2 of `national`. Neither site was undisturbed.
+The checker could not verify 30 claims in run 1 of `bad-day`, 11 in run 2 of `national`, and 17 of f25f110d.
+
+### Where the time goes
+
+The cells are the median slot, and in parentheses the slowest 1%. The limits of the bad day count only propagation: 3 ms to collect, 6 to vote and 30 to an LTE site.
+Its acknowledgement and the certificate add 60. [The schedule](trunks.md#limits) also allows for jitter, queues and a repair, and so acts at 345 without gateway CPUs, plus up to 125 of spare time.
+
+| Run | Phase | Limit | First | Half | 90% | Last | Long tail | Half of the machines | 90% of them |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `bad-day`, 1 | Decided | 39 | 50 (69) | 77 (106) | 100 (129) | 210 (463) | 110 (358) | 103 (126) | 144 (240) |
+| | Marked | 99 | 577 (3,662) | 592 (3,680) | 624 (3,713) | 716 (4,748) | 109 (2,057) | 627 (3,717) | 663 (3,916) |
+| | Marked with names | | 579 (3,811) | 620 (3,834) | 653 (3,859) | 808 (5,202) | 113 (3,498) | 660 (3,874) | 718 (3,997) |
+| | Applied | 99 | 470 (712) | 470 (712) | 470 (712) | 475 (712) | 1 (140) | 470 (712) | 470 (712) |
+| `bad-day`, 2 | Decided | 39 | 46 (55) | 66 (84) | 92 (102) | 202 (294) | 109 (199) | 97 (107) | 108 (215) |
+| | Marked | 99 | 404 (6,328) | 425 (6,346) | 458 (6,377) | 636 (10,183) | 110 (6,877) | 464 (6,384) | 469 (6,550) |
+| | Marked with names | | 578 (8,828) | 593 (8,846) | 625 (8,877) | 812 (11,193) | 140 (5,737) | 630 (8,884) | 714 (9,050) |
+| | Applied | 99 | 449 (474) | 449 (474) | 449 (474) | 469 (505) | 0 (61) | 449 (474) | 463 (495) |
+| `bad-day`, 3 | Decided | 39 | 47 (62) | 70 (96) | 95 (118) | 205 (402) | 110 (305) | 100 (125) | 118 (230) |
+| | Marked | 99 | 554 (6,878) | 571 (6,900) | 623 (6,933) | 809 (11,954) | 172 (8,578) | 627 (6,941) | 641 (7,059) |
+| | Marked with names | | 578 (7,403) | 597 (7,418) | 628 (7,450) | 821 (11,954) | 190 (8,578) | 637 (7,457) | 718 (7,471) |
+| | Applied | 99 | 469 (474) | 469 (474) | 469 (474) | 469 (719) | 0 (250) | 469 (474) | 469 (474) |
+| `bad-day`, f25f110d | Decided | 39 | 55 (20,237) | 100 (20,655) | 131 (21,148) | 398 (21,717) | 214 (6,899) | 148 (21,227) | 235 (21,247) |
+| | Marked | 99 | 1,147 (10,586) | 1,170 (10,610) | 1,203 (10,646) | 1,737 (14,402) | 237 (5,969) | 1,210 (10,648) | 1,379 (10,695) |
+| | Applied | 99 | 1,500 (4,250) | 1,500 (4,250) | 1,500 (4,250) | 2,500 (8,250) | 20 (4,500) | 1,500 (5,250) | 1,500 (7,000) |
+| `bad-day-edge`, 1 | Decided | 39 | 46 (68) | 74 (98) | 100 (126) | 203 (558) | 102 (449) | 104 (130) | 135 (230) |
+| | Marked | 99 | 495 (3,341) | 524 (3,428) | 548 (3,462) | 721 (4,601) | 139 (2,006) | 551 (3,469) | 605 (3,537) |
+| | Marked with names | | 577 (3,341) | 597 (3,428) | 627 (3,528) | 774 (4,601) | 162 (2,006) | 628 (3,534) | 688 (3,573) |
+| | Applied | 99 | 471 (772) | 471 (772) | 471 (772) | 498 (781) | 9 (310) | 471 (772) | 471 (772) |
+| `bad-day-edge`, 2 | Decided | 39 | 44 (58) | 70 (95) | 98 (116) | 200 (389) | 102 (299) | 101 (127) | 125 (256) |
+| | Marked | 99 | 359 (3,048) | 380 (3,302) | 413 (3,335) | 641 (4,626) | 175 (2,232) | 420 (3,345) | 508 (3,372) |
+| | Marked with names | | 567 (3,048) | 590 (3,302) | 621 (3,335) | 764 (4,626) | 187 (2,497) | 624 (3,345) | 655 (3,372) |
+| | Applied | 99 | 346 (451) | 346 (451) | 346 (451) | 375 (454) | 4 (59) | 346 (451) | 348 (453) |
+| `bad-day-edge`, 3 | Decided | 39 | 44 (59) | 68 (90) | 97 (128) | 198 (402) | 102 (304) | 101 (121) | 120 (281) |
+| | Marked | 99 | 405 (2,537) | 426 (2,556) | 459 (2,590) | 649 (3,796) | 152 (2,105) | 466 (2,593) | 508 (3,077) |
+| | Marked with names | | 550 (2,537) | 569 (2,556) | 603 (2,590) | 762 (3,796) | 179 (2,105) | 607 (2,593) | 641 (3,077) |
+| | Applied | 99 | 346 (478) | 346 (478) | 346 (478) | 363 (478) | 0 (101) | 346 (478) | 349 (478) |
+| `national`, 1 | Decided | 105 | 125 (144) | 158 (183) | 179 (206) | 216 (407) | 35 (225) | 183 (214) | 192 (270) |
+| | Marked | | 461 (2,481) | 485 (2,515) | 503 (2,533) | 730 (2,661) | 223 (536) | 532 (2,538) | 709 (2,654) |
+| | Marked with names | | 470 (2,481) | 496 (2,515) | 515 (2,533) | 735 (2,661) | 243 (536) | 540 (2,538) | 717 (2,654) |
+| | Applied | | 584 (779) | 584 (779) | 584 (779) | 588 (779) | 0 (113) | 584 (779) | 586 (779) |
+| `national`, 2 | Decided | 105 | 129 (177) | 165 (217) | 188 (243) | 273 (820) | 77 (624) | 191 (263) | 208 (318) |
+| | Marked | | 591 (2,547) | 616 (2,582) | 637 (2,601) | 839 (3,653) | 237 (1,299) | 667 (2,608) | 734 (2,642) |
+| | Marked with names | | 606 (2,547) | 621 (2,582) | 644 (2,601) | 878 (3,653) | 251 (1,299) | 675 (2,608) | 818 (2,642) |
+| | Applied | | 713 (939) | 713 (939) | 713 (939) | 754 (1,581) | 0 (802) | 713 (939) | 713 (939) |
+| `national`, 3 | Decided | 105 | 122 (138) | 155 (171) | 173 (196) | 195 (284) | 22 (102) | 178 (203) | 183 (237) |
+| | Marked | | 416 (2,298) | 450 (2,306) | 469 (2,325) | 728 (2,482) | 154 (533) | 477 (2,333) | 707 (2,475) |
+| | Marked with names | | 462 (2,298) | 485 (2,306) | 508 (2,325) | 731 (2,482) | 185 (533) | 564 (2,333) | 718 (2,475) |
+| | Applied | | 437 (599) | 437 (599) | 437 (599) | 460 (599) | 0 (66) | 437 (599) | 441 (599) |
+
+In up to 9 slots of a new run, some site never made a mark. These rows leave that site out. With f25f110d that was so in 17 slots, and for two decisions and one change.
+
+| Until 90% have decided, the mean controller, in ms | `bad-day` | f25f110d | `bad-day-edge` | `national` |
+|---|--:|--:|--:|--:|
+| Computes | 0.9 to 1.1 | 2.9 | 1.2 to 1.3 | 1.2 to 1.6 |
+| Waits for a core | 1.8 to 2.7 | 12.9 | 2.3 to 3.1 | 3.4 to 5.4 |
+| Has a thread waiting for the disk | 0.1 to 0.2 | 1.0 | 0.2 | 0.2 to 0.3 |
+| Sends, at most | 1.7 to 1.9 | 2.5 | 1.7 to 1.8 | 3.8 to 4.3 |
+| Waits for datagrams | 90 to 97 | 991 | 95 to 97 | 170 to 183 |
+
+| Why the last site was last | Six bad days: late decisions | Their changes | Three of `national`: late decisions | Their changes |
+|---|--:|--:|--:|--:|
+| Within 5 ms of 90% of the sites, so all waited | 0 | 67 | 0 | 69 |
+| Its own host was at least 20 ms late | 123 | 28 | 472 | 21 |
+| Its link lost a datagram | 907 | 6 | 7 | 0 |
+| It waited for others, or for a third round | 16 | 9 | 361 | 8 |
+
+On the bad day, some LTE site misses 150 ms in most slots, in the simulator too. Most changes end at the action time that all have agreed on.
+
+### Why the wired sites missed
+
+**On the bad day, their own machine stalled.** The median machine lost 0.2 to 0.4 cores to steal time. But in a typical late slot, one to three machines lost 4 to 6 of their 8.
+Half of the wired sites had decided after 61 to 68 ms, and 90% after 67 to 81. In the six runs, 3,421 of their 1.54 million decisions were late, or 0.2%:
+
+| The late wired site | Decisions |
+|---|--:|
+| Had a stall of at least 20 ms itself | 2,846 |
+| Had none, but another site of its machine had one. That machine also runs the relays of its zone | 544 |
+| Was on a machine without a stall | 31 |
+
+Those 31 were in 4 of the 244 late slots. So a stall now rarely reaches other machines, but one late site of 1,500 makes its slot a miss.
+With f25f110d, 37% of the wired sites' decisions were late.
+
+**`national` has no reserve.** Its slowest wired site decides at about 150 ms in the simulator. On the machines, the median wired site took 151 to 160.
+
+The simulator reproduces both with the host delays of run 1. Its `national` has 1.3 ms more delay than declared on each link, for the real network.
+
+| Scenario | Hosts | On time at the 1,250 wired sites | Time to shed | The same at undisturbed sites |
+|---|---|--:|--:|--:|
+| `bad-day` | Real | 61.5% | 475; 712 | 470; 712 |
+| | One stall per slot | 61.5% | 513; 871 | 470; 478 |
+| | The same, with all timestamps late | 66% | 499; 747 | 470; 479 |
+| | Every wake-up | 41% | 507; 876 | 472; 477 |
+| | The same, with all timestamps late | 38.5% | 518; 799 | 472; 478 |
+| `bad-day-edge` | Real | 73.5% | 495; 798 | 471; 772 |
+| | One stall per slot | 74.5% | 437; 1,228 | 349; 600 |
+| `national` | Real | 0% | 588; 779 | 588; 779 |
+| | No stalls | 96.4% | 406; 406 | |
+| | One stall per slot | 0% | 506; 713 | 481; 539 |
+| | Every wake-up, with all timestamps late | 0% | 542; 745 | 531; 745 |
+
+### Why `national` acts late
+
+**Single links are recorded as slow, and each lengthens the action time of all (RM1).** In run 3, 126 of the 214 slots with a draft had such a link.
+There were 22 entries, of 18 to 61 ms, and none for the whole network. One entry of 44 raises the action time from 406 to 503, and one of 61 to 590. Spare time comes on top.
+
+[The rule for stalling hosts](noisy-long-links.md#what-remains) was expected to leave only a host's first two stalls. **That was wrong.** Twelve of the 22 sites had a host delay of at least 8 ms in 13 or more of the last 64 slots.
+Seven others had no host delay of 10 ms in the 3 s before, so they probably measured a peer's stall, or the real network.
+The replay with every wake-up and late timestamps also records such links, in 425 of 756 drafts. The replay with one stall per slot and true timestamps records none.
+
+Runs 1 and 2 printed no rosters. Their action times reached 848 and 1,163, which spare time alone cannot explain. Nor can it explain 712 for 15 slots in run 1 of `bad-day`,
+or 772 for 12 slots in run 1 of `bad-day-edge`. No replay of these two raised the action time that far.
+
+### What remains
+
+- **One site's entry sets the action time of 2,500.** Better evidence alone has not ended the false entries. Nothing was changed after these runs.
+- **Depth 2 took 6 s at the median, and up to 16.6 s, in runs 2 and 3 of `bad-day` (RM2).** It began before the first mass failure, and run 2 had the calmest machines.
+  The first 60 slots of that seed take 1.9 s in the simulator. Run 3 also counted a healthy site out in 22 of the slots 57 to 88. Neither is traced. The times to shed of both runs met their targets.
+- **With edge sites, wired links are recorded as slow even without host delays.** A simulation of 40 slots of `bad-day-edge` has such an entry in 63 of 138 drafts.
+  Real run 3 had entries for 99 wired sites, most of 10 to 18 ms, and for no LTE site. They raised the action time by more than 7 ms in only 9 of 570 drafts. The cause is not traced.

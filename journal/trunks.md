@@ -169,7 +169,7 @@ No site of that zone was listed, so every pull and every fetch crossed its trunk
 - The copies of a second verdict cross the trunks: up to 2,900 in a slot of `bad-day-wired`, or 22% of a trunk.
 - A queue that lasts for over 2 s is still recorded as a delay. A trunk that the cluster file does not declare gets none of these rules.
 - The expected failure of N996 runs with wide trunks, because none of 110 seeds showed it with narrow ones.
-- No real processes have run behind narrow trunks.
+- Of these scenarios, only [`bad-day`](separate-machines.md#the-bad-day) has run on separate machines.
 
 ## A wrong stride where the links are the limit
 
