@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/mistral-grid/gridpact/internal/lab/report"
 	"github.com/mistral-grid/gridpact/internal/lab/scenario"
 	"github.com/mistral-grid/gridpact/internal/testutil"
 )
@@ -21,18 +22,35 @@ proposals: {pattern: emergency, per_slot: 40, trend: rising, gap_slots: 16, acti
 faults: [{at_slot: 16, action: isolate, target: {random: 6}}]
 simulator: {cpu_factor: 4.5, controllers_per_core: 78}`
 
+func runSaturatingEmergency(t *testing.T, seed int64) *report.Summary {
+	t.Helper()
+	source, err := scenario.Parse([]byte(saturatingEmergency), "test")
+	testutil.RequireNoError(t, err)
+	source.Seed = seed
+	return runWithoutViolation(t, source, Options{})
+}
+
+// The limit of 0.98 for the valid fraction is in the test of known issue SH1.
 func TestEmergencyOnSaturatedHostsCausesNoStall(t *testing.T) {
 	for seed := range int64(2) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			source, err := scenario.Parse([]byte(saturatingEmergency), "test")
-			testutil.RequireNoError(t, err)
-			source.Seed = seed
-			summary := runWithoutViolation(t, source, Options{})
-			if summary.DecisionMs.Max > 900 || summary.ValidFraction < 0.98 {
-				t.Errorf("slowest decision=%v, valid fraction=%v, expected at most 900 ms and at least 0.98",
+			summary := runSaturatingEmergency(t, seed)
+			if summary.DecisionMs.Max > 900 || summary.ValidFraction < 0.95 {
+				t.Errorf("slowest decision=%v, valid fraction=%v, expected at most 900 ms and at least 0.95",
 					summary.DecisionMs.Max, summary.ValidFraction)
 			}
 		})
 	}
+}
+
+// About one seed in five fails, and the search ends at the first.
+func TestKnownIssueEmergencyOnSaturatedHostsInvalidatesOutputs(t *testing.T) {
+	t.Parallel()
+	const maxSeedCount, minValidFraction = 40, 0.98
+	hasInvalidOutputs := false
+	for seed := int64(0); seed < maxSeedCount && !hasInvalidOutputs; seed++ {
+		hasInvalidOutputs = runSaturatingEmergency(t, seed).ValidFraction < minValidFraction
+	}
+	testutil.ExpectFailure(t, "SH1", "under 98% of the outputs are valid", hasInvalidOutputs, true, false)
 }
