@@ -120,7 +120,7 @@ Its scenario has 78 controllers on each core. The figures are simulated, on 10 t
 | Not for 32 s after long waits in 8 of 16 slots (not kept) | 93.7 to 100 | 600 to 1,750 | 52 to 495 |
 | The same with 14 of 16 (not kept) | As with the rule, in 11 of 12 seeds | | |
 
-No variant restores the old figures, probably because each certifier judges only its own host, and one with a calm host drafts the added slots away again.
+The variant with 3 of 16 slots reaches the test's 98% only just, on three of twelve seeds with no margin, and noisy hosts would trigger it too. No variant restores the old figures, probably because each certifier judges only its own host, and one with a calm host drafts the added slots away again.
 The rule stays, since it cut the median shed of `national` on [separate machines](separate-machines.md) from 1,300 ms to between 459 and 779, at 99.8% valid.
 But acting together should win over acting soon, so this needs a fix. Untried: spare time that follows the certificates' measured lateness beyond its bound of 125 ms.
 The regular test now requires 95% valid outputs instead of 98%, and an expected failure keeps the old limit.

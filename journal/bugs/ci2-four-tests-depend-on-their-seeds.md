@@ -1,6 +1,6 @@
 # CI2: four tests depend on their seeds (partly fixed)
 
-**Found by** a model that ran them with other seeds. All runs are simulated, with 1 to 12 added to the test's seed. No limit, seed or workload has changed.
+**Found by** a model that ran them with other seeds. All runs are simulated, with 1 to 12 added to the test's seed. These fixes changed no limit, seed or workload.
 
 | Test | Failed before | Failed after |
 |---|--:|--:|
@@ -26,7 +26,7 @@ A head on a busy host now polls its relays, without a direct answer.
 **What is left:** three seeds decide slot 51 after 150 ms. In the traced one, the output is unchanged, so the decision has no copies; the value still has 83 bytes, and a pull ends at 158 ms.
 Copies would add about 1,000 datagrams to such a slot, and were not tried. The fourth seed misses slot 24, and is not traced.
 `TestKnownIssueRiseOnBusyHostsMissesTheDeadlineWithOtherSeeds` is the expected failure.
-A later change of the draws gave the regular test's own seed such a slot: 3 of 32 seeds have one, and 5 of 32 had at `8e107f50`. That test now allows one late slot that keeps the output.
+A later change of the draws gave the regular test's own seed such a slot: 3 of 32 seeds have one, and 5 of 32 had at `8e107f50`. That test now allows one slot of up to 170 ms that keeps the output. A model's review found that weaker than before.
 
 ## Collectors and senders disagree after a stall (open)
 

@@ -18,6 +18,7 @@ func TestRiseIsShedAtOnceOnBusyHosts(t *testing.T) {
 		return slot.OnTime || slot.OutputKilowatts == result.slots[slot.Index-1].OutputKilowatts
 	})
 	result.checkOnTime(0, 1)
+	result.checkLatency("slowest decision_ms", result.DecisionMs.Max, 170*time.Millisecond)
 	if result.MissedSlots > 1 {
 		t.Errorf("missed_slots=%d, expected at most 1", result.MissedSlots)
 	}

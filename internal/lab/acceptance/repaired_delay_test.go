@@ -41,6 +41,10 @@ func runRepairedDelay(t *testing.T, source *scenario.Scenario, options sim.Optio
 	if result.ViolationCount > 1 || !isDatagramLimit || !followsRepair {
 		t.Fatalf("violation_count=%d, first: %+v", result.ViolationCount, first)
 	}
+	const maxDatagramCount = 7600
+	result.checkSlots(int(first.Slot), int(first.Slot)+1, "at most 7,600 datagrams", func(slot *slotRow) bool {
+		return slot.Datagrams <= maxDatagramCount
+	})
 	return true
 }
 

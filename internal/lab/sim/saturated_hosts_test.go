@@ -50,7 +50,10 @@ func TestKnownIssueEmergencyOnSaturatedHostsInvalidatesOutputs(t *testing.T) {
 	const maxSeedCount, minValidFraction = 40, 0.98
 	hasInvalidOutputs := false
 	for seed := int64(0); seed < maxSeedCount && !hasInvalidOutputs; seed++ {
-		hasInvalidOutputs = runSaturatingEmergency(t, seed).ValidFraction < minValidFraction
+		validFraction := runSaturatingEmergency(t, seed).ValidFraction
+		if hasInvalidOutputs = validFraction < minValidFraction; validFraction < 0.95 {
+			t.Errorf("seed=%d: valid fraction=%v, expected at least 0.95", seed, validFraction)
+		}
 	}
 	testutil.ExpectFailure(t, "SH1", "under 98% of the outputs are valid", hasInvalidOutputs, true, false)
 }
