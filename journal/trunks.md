@@ -175,3 +175,4 @@ No site of that zone was listed, so every pull and every fetch crossed its trunk
 
 With subtrees per zone, only the datagrams that cross a trunk counted toward the stride. But the few fit links of `long-values-under-a-stride` relay for all 296 sites, whatever the zones.
 Its stride fell, and 18 to 39% of the outputs were valid instead of 100%. The stride now follows the larger of the two loads.
+A first version counted only the links of the rotating roles. The bad day's budgets then seemed tight, and its wired sites were on time in 91 to 94% of the slots instead of 99.5 to 100. Relays with ample budgets now count too.

@@ -174,12 +174,21 @@ func (b *builder) listLeafSets(leaves []int) (sets [][]int) {
 	return sets
 }
 
-// getRingTime returns Timing.ringTime. The links of the ring are also those of the relays, and so serve every member.
+// getRingTime returns Timing.ringTime. The links of the ring and of the relays together serve every member.
 func (b *builder) getRingTime() time.Duration {
 	getTime := func(datagramCount, budget int) time.Duration {
 		return model.SlotDuration * time.Duration(datagramCount) / time.Duration(max(1, budget))
 	}
-	linkTime := getTime(peakDatagramsPerMember*b.coreSiteCount, len(b.ring)*b.core.Budget)
+	linkBudget := len(b.ring) * b.core.Budget
+	if b.followsZones() {
+		for _, index := range b.relays {
+			// A relay with a tight budget has no room for repairs.
+			if path := b.getPathAt(index); !path.HasTightBudget() && !slices.Contains(b.ring, b.occupants[index]) {
+				linkBudget += path.Budget
+			}
+		}
+	}
+	linkTime := getTime(peakDatagramsPerMember*b.coreSiteCount, linkBudget)
 	return max(linkTime, getTime(b.countTrunkDatagrams(), b.Timing.RingBudget))
 }
 
